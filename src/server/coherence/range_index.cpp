@@ -20,6 +20,16 @@ std::string_view record_around(const Span& span, std::string_view file) {
   return ends_within && span.end.starts_with(record.substr(0, last)) ? record : std::string_view();
 }
 
+// The key of the file, if the span is the subtree of one of its records.
+std::optional<std::string_view> file_of_record(const Span& span) {
+  const std::string_view begin = span.begin;
+  const std::string_view parent =
+      begin.substr(0, begin.size() < 2 ? 0 : begin.rfind('\0', begin.size() - 2) + 1);
+  const bool is_record = span.end.ends_with('\1') && span.end.size() == begin.size() &&
+                         record_around(span, parent) == begin && !begin.empty();
+  return is_record ? std::optional(parent) : std::nullopt;
+}
+
 Span span_of_file(std::string_view key) {
   return key.empty() ? Span{"", "\xff"} : Span::subtree({std::string(key)});
 }
@@ -38,22 +48,31 @@ RangeIndex::File& RangeIndex::file_at(std::string_view key) {
 void RangeIndex::insert(Entry& entry) {
   const Span& span = entry.span;
   LARCH_CHECK(entry.file == nullptr && !span.empty());
-  const std::string_view begin = span.begin;
-  const std::string_view parent =
-      begin.substr(0, begin.size() < 2 ? 0 : begin.rfind('\0', begin.size() - 2) + 1);
-  const bool is_record = span.end.ends_with('\1') && span.end.size() == begin.size() &&
-                         record_around(span, parent) == begin && !begin.empty();
-  File& file = *(entry.file = &file_at(is_record ? parent : span.enclosing(0)));
+  const std::optional<std::string_view> parent = file_of_record(span);
+  File& file = *(entry.file = &file_at(parent ? *parent : span.enclosing(0)));
   ++file.entries;
-  if (!is_record) {
+  if (!parent) {
     file.parts.insert(span, &entry);
     return;
   }
   if (++records_ > buckets_.size()) grow();
-  entry.hash = hash_of(begin);
+  entry.hash = hash_of(span.begin);
   chain(entry);
   entry.older = std::exchange(file.newest, &entry);
   if (entry.older != nullptr) entry.older->newer = &entry;
+}
+
+RangeIndex::Entry* RangeIndex::find(const Span& span) const {
+  if (file_of_record(span)) {
+    const size_t hash = hash_of(span.begin);
+    Entry* entry = buckets_[bucket_of(hash)];
+    while (entry != nullptr && (entry->hash != hash || entry->span != span)) entry = entry->next;
+    return entry;
+  }
+  const std::string_view global = span.enclosing(0);
+  const auto file = files_.find(absl::string_view(global.data(), global.size()));
+  Entry* const* part = file == files_.end() ? nullptr : file->second.parts.find(span);
+  return part != nullptr ? *part : nullptr;
 }
 
 void RangeIndex::chain(Entry& entry) {

@@ -37,6 +37,8 @@ class RangeIndex {
   // The entry has its span and holding, and stays in place until it is erased.
   void insert(Entry& entry);
   void erase(Entry& entry);
+  // One with that very span, or null.
+  Entry* find(const Span& span) const;
   // Before several records are inserted, so that their cache misses overlap.
   void expect(const Key& record) const { __builtin_prefetch(&buckets_[bucket_of(hash_of(record.bytes))]); }
 
@@ -50,7 +52,7 @@ class RangeIndex {
     size_t entries = 0;
     Entry* newest = nullptr;
     mutable bool is_crossed = false;  // By a span of the search in hand.
-    SpanIndex<const Entry*> parts;    // Of a global: its ranges that are no record.
+    SpanIndex<Entry*> parts;          // Of a global: its ranges that are no record.
   };
 
   static size_t hash_of(std::string_view record) { return std::hash<std::string_view>()(record); }

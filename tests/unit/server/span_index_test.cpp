@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
+#include <ranges>
 #include <set>
 
 #include "server/coherence/range_index.h"
@@ -9,8 +11,10 @@ namespace larch::server {
 namespace {
 
 Key random_key(std::mt19937& random) {
-  // The index compares the first 16 bytes apart from the rest.
-  Key key = Key::of(std::array{"a", "ab", "thirteenbytes", "morethansixteenbytes"}.at(random() % 4));
+  // The index compares the first 23 bytes apart from the rest.
+  Key key =
+      Key::of(std::array{"a", "ab", "thirteenbytes", "morethansixteenbytes", "morethantwentythreebytes"}.at(
+          random() % 5));
   for (size_t depth = random() % 4; depth > 0; --depth) key.append(static_cast<int>(random() % 6));
   return key;
 }
@@ -28,8 +32,10 @@ TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
     std::mt19937 random(seed);
     SpanIndex<int> index;
     std::map<int, Span> model;
-    for (int step = 0; step < 2000; ++step) {
-      const int id = static_cast<int>(random() % 300);
+    // It grows to three levels, and then empties.
+    for (int step = 0; step < 2000 || !model.empty(); ++step) {
+      int id = static_cast<int>(random() % 900);
+      if (step >= 2000) id = std::next(model.begin(), id % std::ssize(model))->first;
       if (model.contains(id)) {
         index.erase(model.extract(id).mapped(), id);
       } else {
@@ -43,7 +49,11 @@ TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
         if (span.overlaps(probe)) expected.insert(value);
       }
       ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
+      const int* same = index.find(probe);
+      ASSERT_EQ(same != nullptr, std::ranges::count(model | std::views::values, probe) > 0);
+      ASSERT_TRUE(same == nullptr || model.at(*same) == probe);
     }
+    EXPECT_TRUE(index.empty());
   }
 }
 
@@ -75,6 +85,10 @@ TEST(RangeIndex, FindsExactlyWhatAScanFinds) {
         }
       }
       ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
+      const RangeIndex::Entry* same = index.find(probes.front());
+      ASSERT_EQ(same != nullptr,
+                std::ranges::count(model | std::views::values, probes.front(), &RangeIndex::Entry::span) > 0);
+      ASSERT_TRUE(same == nullptr || same->span == probes.front());
     }
   }
 }
