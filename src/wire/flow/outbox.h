@@ -33,6 +33,9 @@ class Outbox final : public Transport {
   uint64_t packets() const { return packets_; }  // Counted only under a budget.
 
   void send(ConnectionId connection, const Message& message) override;
+  void give(ConnectionId connection, Message&& message) override {
+    send({}, connection, std::move(message), Patience::none);
+  }
   void send(Instant now, ConnectionId connection, Message&& message, Patience patience);
   void send_by(Instant due, ConnectionId connection, const Message& message);  // Even without a budget.
   // One of a steady stream to a server, which leaves in that server's next turn.
