@@ -57,6 +57,19 @@ void rule_out_another_mark(const T& record) {
   });
 }
 
+// It travels as a vector. After its own elements come any that the sender has encoded once, for many lists.
+template <class T>
+struct PartlyEncoded : std::vector<T> {
+  using std::vector<T>::vector;
+  void add_encoded(std::string_view element) {
+    ++encoded_count;
+    encoded.append(element);
+  }
+
+  size_t encoded_count = 0;
+  std::string encoded;
+};
+
 // Stands in for a string, and keeps only its size.
 class Tally {
  public:
@@ -103,6 +116,12 @@ class BasicEncoder {
   void put(const std::vector<T>& values) {
     put(values.size());
     for (const T& value : values) put(value);
+  }
+  template <class T>
+  void put(const PartlyEncoded<T>& values) {
+    put(values.size() + values.encoded_count);
+    for (const T& value : values) put(value);
+    out_.append(values.encoded);
   }
   template <class... Ts>
   void put(const std::variant<Ts...>& value) {

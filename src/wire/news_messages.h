@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/codec.h"
 #include "wire/session_messages.h"
 
 // Between an agent and any one server, so that a cache needs no lease. After each News, the subscription's
@@ -47,8 +48,9 @@ struct WantNews {
 struct News {
   SubscriptionId subscription;
   LogPoint position;
-  WishId answers;               // And all earlier ones.
-  std::vector<Update> updates;  // Each a Set, Kill or Zkill, in order. The agent's own are among them.
+  WishId answers;  // And all earlier ones.
+  // Each a Set, Kill or Zkill, in order. The agent's own are among them.
+  codec::PartlyEncoded<Update> updates;
   std::vector<RangeId> dropped;
   std::vector<SessionId> ended;  // Those that expired or were doomed, of any agent.
   bool drops_all = false;

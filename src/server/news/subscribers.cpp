@@ -53,9 +53,13 @@ std::vector<SubscriberId> Subscribers::all() const {
 bool Subscribers::hold(Subscriber& subscriber, wire::RangeId id, Span span) {
   const auto range = subscriber.ranges.try_emplace(subscriber.ranges.end(), id);
   if (range->second) return false;
-  range->second =
-      std::make_unique<RangeIndex::Entry>(RangeIndex::Entry{std::move(span), {subscriber.id, id}});
-  index_.insert(*range->second);
+  if (RangeIndex::Entry* held = index_.find(span)) {
+    range->second = static_cast<SharedRange*>(held)->shared_from_this();
+  } else {
+    (range->second = std::make_shared<SharedRange>())->span = std::move(span);
+    index_.insert(*range->second);
+  }
+  range->second->holders.push_back({&subscriber, id});
   subscriber.last_range = std::max(subscriber.last_range, id);
   ++ranges_;
   return true;
@@ -85,7 +89,12 @@ void Subscribers::release(Subscriber& subscriber, wire::RangeId id) {
   const auto found = subscriber.ranges.find(id);
   if (found == subscriber.ranges.end()) return;
   LARCH_CHECK(ranges_ > 0);
-  index_.erase(*found->second);
+  auto& holders = found->second->holders;
+  const auto holder = std::ranges::find(holders, SharedRange::Holder{&subscriber, id});
+  LARCH_CHECK(holder != holders.end() && found->second.use_count() == std::ssize(holders));
+  *holder = holders.back();
+  holders.pop_back();
+  if (holders.empty()) index_.erase(*found->second);
   subscriber.ranges.erase(found);
   --ranges_;
 }
@@ -97,7 +106,16 @@ void Subscribers::drop(Subscriber& subscriber, wire::RangeId id) {
   count(subscriber, sizeof id);
 }
 
+// An agent that is behind loses what is being written, so that its queue can't grow.
+size_t Subscribers::room_of(const Subscriber& subscriber) const {
+  if (subscriber.next_bytes > 0) return subscriber.room;
+  if (transport_.is_congested(subscriber.connection)) return 0;
+  return options_.max_news_backlog -
+         std::min(transport_.backlog(subscriber.connection), options_.max_news_backlog);
+}
+
 void Subscribers::count(Subscriber& subscriber, size_t bytes) {
+  subscriber.room = room_of(subscriber);
   const size_t before = std::exchange(subscriber.next_bytes, subscriber.next_bytes + bytes);
   if (before < options_.news_batch && subscriber.next_bytes >= options_.news_batch)
     full_.push_back(subscriber.id);
@@ -118,9 +136,10 @@ Subscriber* Subscribers::take_next_with_news() {
 void Subscribers::on_logged(LogPoint place, const std::vector<Span>& writes) {
   if (ranges_ == 0 || writes.empty() || planted(Bug::news_passes_logged_write)) return;
   index_.for_overlapping(writes, [&](const RangeIndex::Entry& entry) {
-    std::deque<LogPoint>& touches = by_id_.at(entry.holding.first)->touches;
-    LARCH_CHECK(touches.empty() || touches.back() <= place);
-    if (touches.empty() || touches.back() != place) touches.push_back(place);
+    for (const auto& [subscriber, range] : static_cast<const SharedRange&>(entry).holders) {
+      LARCH_CHECK(subscriber->last_touch <= place);
+      if (std::exchange(subscriber->last_touch, place) != place) subscriber->touches.push_back(place);
+    }
     return true;
   });
 }
@@ -140,32 +159,38 @@ void Subscribers::deliver(const state::Writes::Write& write, bool is_back_issue)
   sought_.front() = write.span;
   found_.clear();
   index_.for_overlapping(sought_, [this](const RangeIndex::Entry& entry) {
-    found_.push_back(entry.holding);
+    found_.push_back(&static_cast<const SharedRange&>(entry));
     return true;
   });
   if (found_.empty()) return;
   ++writes_;
-  const std::optional<Update> update = update_for(write);
+  encoded_.clear();
+  if (const std::optional<Update> update = update_for(write)) codec::Encoder(encoded_).put(*update);
   const size_t bytes = write.span.begin.size() + write.result.value_or("").size() + sizeof(Update);
-  for (const auto& [id, range] : found_) {
-    Subscriber& subscriber = *by_id_.at(id);
-    if (subscriber.is_over || subscriber.is_resuming != is_back_issue || subscriber.last_write == writes_)
-      continue;
-    if (is_back_issue && write.author.place <= subscriber.told) continue;
-    LARCH_CHECK(write.author.place > subscriber.told || planted(Bug::news_passes_logged_write) ||
-                planted(Bug::fill_passes_logged_write));
-    const wire::ConnectionId connection = subscriber.connection;
-    // An agent that is behind loses what is being written, so that its queue can't grow.
-    if (update && subscriber.next_bytes + transport_.backlog(connection) < options_.max_news_backlog &&
-        !transport_.is_congested(connection)) {
+  std::vector<SharedRange::Holder> losers;
+  for (const SharedRange* range : found_) {
+    LARCH_CHECK(!range->holders.empty());
+    for (const SharedRange::Holder& holder : range->holders) {
+      Subscriber& subscriber = *holder.subscriber;
+      if (subscriber.is_over || subscriber.is_resuming != is_back_issue || subscriber.last_write == writes_)
+        continue;
+      if (is_back_issue && write.author.place <= subscriber.told) continue;
+      LARCH_CHECK(write.author.place > subscriber.told || planted(Bug::news_passes_logged_write) ||
+                  planted(Bug::fill_passes_logged_write));
+      if (encoded_.empty() || subscriber.next_bytes >= room_of(subscriber)) {
+        losers.push_back(holder);
+        continue;
+      }
       subscriber.last_write = writes_;
-      subscriber.next.updates.push_back(*update);
+      subscriber.next.updates.add_encoded(encoded_);
       ++counters_.news_updates;
       count(subscriber, bytes);
-    } else if (subscriber.ranges.contains(range)) {
-      ++counters_.news_drops;
-      drop(subscriber, range);
     }
+  }
+  for (const auto& [subscriber, range] : losers) {
+    if (!subscriber->ranges.contains(range)) continue;
+    ++counters_.news_drops;
+    drop(*subscriber, range);
   }
 }
 

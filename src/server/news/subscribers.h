@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <map>
@@ -20,18 +21,31 @@ std::optional<Update> update_for(const state::Writes::Write& write);
 // This server's name for a subscription. Never reused.
 using SubscriberId = state::AttachmentId;
 
+struct Subscriber;
+
+// All who hold one span. The busiest are in every cache, so a write finds them side by side.
+struct SharedRange : RangeIndex::Entry, std::enable_shared_from_this<SharedRange> {
+  struct Holder {
+    Subscriber* subscriber = nullptr;
+    wire::RangeId id;
+    bool operator==(const Holder&) const = default;
+  };
+  absl::InlinedVector<Holder, 1> holders;
+};
+
 // One agent's ranges, and the news that it has yet to be sent.
 struct Subscriber {
   SubscriberId id;
   wire::ConnectionId connection;
   RightsPtr rights;
-  absl::btree_map<wire::RangeId, std::unique_ptr<RangeIndex::Entry>> ranges;  // Oldest first.
+  absl::btree_map<wire::RangeId, std::shared_ptr<SharedRange>> ranges;  // Oldest first.
   wire::RangeId last_range;
 
   LogPoint told;       // No write up to here is still to be sent.
   LogPoint refreshed;  // The same, a second ago.
   wire::News next;
   size_t next_bytes = 0;
+  size_t room = 0;          // For updates in `next`, by the state of its link when that was begun.
   uint64_t last_write = 0;  // That it was given, so that it gets each once.
   bool is_in_line = false;  // For news that it has not asked for.
   bool is_resuming = false;
@@ -39,6 +53,7 @@ struct Subscriber {
 
   // On the leader: the unapplied writes that may touch its ranges are these, and any up to `unsure_until`.
   std::deque<LogPoint> touches;
+  LogPoint last_touch;
   LogPoint unsure_until;
 };
 
@@ -76,6 +91,7 @@ class Subscribers {
 
  private:
   void deliver(const state::Writes::Write& write, bool is_back_issue);
+  size_t room_of(const Subscriber& subscriber) const;
   void count(Subscriber& subscriber, size_t bytes);
 
   const wire::Transport& transport_;
@@ -91,7 +107,8 @@ class Subscribers {
   size_t ranges_ = 0;
   uint64_t writes_ = 0;
   std::vector<Span> sought_{1};
-  std::vector<RangeIndex::Holding> found_;
+  std::vector<const SharedRange*> found_;
+  std::string encoded_;
 };
 
 }  // namespace larch::server
