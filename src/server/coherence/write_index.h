@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "tree/span_index.h"
@@ -11,7 +14,7 @@ namespace larch::server {
 // A save sets many fields of a few records. This calls visit(hull, spans) for each run of spans that differ
 // only in their last few bytes, so that an index is searched once for all of them.
 template <class Visit>
-void for_each_cluster(const std::vector<Span>& spans, const Visit& visit) {
+void for_each_cluster(std::span<const Span> spans, const Visit& visit) {
   constexpr size_t kLongestField = 5;  // A short subscript, and the byte that ends a node's span.
   for (auto first = spans.begin(); first != spans.end();) {
     const std::string& lowest = first->begin;
@@ -32,19 +35,26 @@ void for_each_cluster(const std::vector<Span>& spans, const Visit& visit) {
 }
 
 // The spans of writes that are under way. It refers to them, so they must stay in place until erased.
+// Most are gone before anybody asks, so they are filed only then.
 template <class Writer>
 class WriteIndex {
  public:
   void insert(const std::vector<Span>& spans, Writer writer) {
-    for_each_cluster(spans, [&](const Span& hull, Spans some) { index_.insert(hull, {some, writer}); });
+    LARCH_CHECK(spans.empty() || unfiled_.emplace(spans.data(), Cluster{spans, writer}).second);
   }
   void erase(const std::vector<Span>& spans) {
+    if (unfiled_.erase(spans.data()) > 0) return;
     for_each_cluster(spans, [&](const Span& hull, Spans some) { index_.erase(hull, {some, {}}); });
   }
 
-  // Calls visit(span, writer).
+  // Calls visit(span, writer), in any order.
   template <class Visit>
   void for_overlapping(const Span& span, const Visit& visit) const {
+    for (const auto& [first, all] : std::exchange(unfiled_, {})) {
+      for_each_cluster(all.spans, [this, writer = all.writer](const Span& hull, Spans some) {
+        index_.insert(hull, {some, writer});
+      });
+    }
     index_.for_overlapping(span, [&](const Span& /*hull*/, const Cluster& cluster) {
       for (const Span& written : cluster.spans) {
         if (written.overlaps(span)) visit(written, cluster.writer);
@@ -60,7 +70,8 @@ class WriteIndex {
     bool operator==(const Cluster& other) const { return spans.data() == other.spans.data(); }
   };
 
-  SpanIndex<Cluster> index_;
+  mutable absl::flat_hash_map<const Span*, Cluster> unfiled_;
+  mutable SpanIndex<Cluster> index_;
 };
 
 }  // namespace larch::server
