@@ -37,7 +37,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       relay_(transport_, options_),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
-      publisher_({raft, peers_, meter_, transport_, host, sessions_, options_, counters_}, resumed),
+      publisher_({raft, peers_, meter_, transport_, host, sessions_, writes_, options_, counters_}, resumed),
       applied_(resumed.position.index) {
   raft.set_recovery(recovery_of_deposits(options_.cache_grace));
   sessions_.reset(resumed.sessions);

@@ -7,11 +7,6 @@
 #include "tree/transaction/reach.h"
 
 namespace larch::server {
-namespace {
-
-constexpr size_t kMostSearched = 2048;  // A read must not pay for each write of a flood.
-
-}  // namespace
 
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   bool found = false;
@@ -31,19 +26,9 @@ void WriteHistory::on_logged(const wire::Request& request, const std::vector<Spa
   written_.on_logged(proposer_.logged(), {request.session.id, request.number}, spans, marks, is_rough);
 }
 
-std::vector<Span> WriteHistory::logged_over(const Span& span, InputNumber since) const {
-  std::vector<Span> found;
-  size_t steps_left = kMostSearched;
-  const bool is_whole =
-      written_.search(span, proposer_.logged().term, since, steps_left, [&](const auto& write) {
-        found.push_back({std::string(write.begin), std::string(write.end)});
-      });
-  return is_whole ? found : std::vector{span};
-}
-
 bool WriteHistory::has_unapplied_write(const Span& span) const {
   InputNumber needless = proposer_.last_applied();
-  size_t steps_left = kMostSearched;
+  size_t steps_left = LatestWrites::kMostSearched;
   return !written_.search(span, proposer_.logged().term, needless, steps_left, [&](const auto& /*write*/) {
     needless = WriteWindow::kEnd;
   }) || needless == WriteWindow::kEnd;
@@ -59,7 +44,7 @@ bool WriteHistory::could_change(const std::vector<Read>& reads) const {
 std::optional<std::vector<InputNumber>> WriteHistory::unapplied_writers_of(
     const std::vector<Span>& spans) const {
   std::vector<InputNumber> inputs;
-  size_t steps_left = kMostSearched;
+  size_t steps_left = LatestWrites::kMostSearched;
   for (const Span& span : spans) {
     if (!written_.search(span, proposer_.logged().term, proposer_.last_applied(), steps_left,
                          [&](const auto& write) { inputs.push_back(write.input); }))
@@ -71,7 +56,7 @@ std::optional<std::vector<InputNumber>> WriteHistory::unapplied_writers_of(
 }
 
 std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {
-  std::vector<Span> writes = logged_over(span, since);
+  std::vector<Span> writes = written_.writes_over(span, proposer_.point_of(since));
   expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { writes.push_back(write); });
   return writes;
 }

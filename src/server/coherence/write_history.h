@@ -41,15 +41,10 @@ class WriteHistory {
   std::vector<Span> unfit_to_lease(const Span& span, InputNumber since) const;
   bool has_unapplied_write(const Span& span) const;
   bool could_change(const std::vector<Read>& reads) const;  // Whether such a write could.
-  std::vector<Span> unapplied_writes_over(const Span& span) const {
-    return logged_over(span, proposer_.last_applied());
-  }
   // In order. None, beside a flood.
   std::optional<std::vector<InputNumber>> unapplied_writers_of(const std::vector<Span>& spans) const;
 
  private:
-  std::vector<Span> logged_over(const Span& span, InputNumber since) const;
-
   const Proposer& proposer_;
   LatestWrites& written_;
   InputNumber last_write_;

@@ -7,8 +7,7 @@
 
 namespace larch::server {
 
-// What the latest batches of entries changed, for an agent that comes from another server, and for a fill
-// that was read while they applied.
+// What the latest batches of entries changed, for an agent that comes from another server.
 class BackIssues {
  public:
   struct Batch {
@@ -29,8 +28,6 @@ class BackIssues {
     for (auto at = std::ranges::lower_bound(batches_, place, {}, &Batch::place); at != batches_.end(); ++at)
       visit(*at);
   }
-  // What the entries after that one wrote in these spans, which are in order and apart. Or more.
-  std::vector<Span> writes_over(const std::vector<Span>& spans, Index after) const;
 
  private:
   static size_t bytes_of(const Batch& batch) {

@@ -6,7 +6,6 @@
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "server/rights/reading.h"
-#include "tree/spans.h"
 
 namespace larch::server {
 namespace {
@@ -292,7 +291,6 @@ void Publisher::start_reads() {
     if (subscriber == nullptr) {
       reading_bytes_ -= reading.job->bytes;
     } else if (may_start(reading, *subscriber)) {
-      reading.began_after = index_;
       reading.began_at = place_;
       parts_.counters.reads += reading.job->reads.reads.size();
       jobs.emplace_back(std::move(reading.job))->of_publisher = ++last_job_;
@@ -339,8 +337,7 @@ void Publisher::answer(Subscriber& subscriber, const Reading& reading) {
   answers.as_of = reading.began_at;
   answers.floor = std::max(reading.floor, last_write_);
   send_news(subscriber);
-  if (answers.fill && !parts_.transport.is_congested(connection) &&
-      trim(*answers.fill, reading.began_after)) {
+  if (answers.fill && !parts_.transport.is_congested(connection) && trim(*answers.fill, reading.began_at)) {
     answers.fill->logged = subscriber.told;
     subscribers_.hold(subscriber, *answers.fill);
     ++parts_.counters.fills;
@@ -355,22 +352,13 @@ void Publisher::answer(Subscriber& subscriber, const Reading& reading) {
 }
 
 // Leaves out what was written while it was read, and what the subscriber's position may yet pass.
-bool Publisher::trim(wire::Fill& fill, Index read_after) const {
-  std::vector<Span> applied;
-  if (read_after < index_ && !planted(Bug::fill_passes_applied_write)) {
-    std::vector<Span> spans{fill.span};
-    for (const Key& record : fill.records) spans.push_back(Span::subtree(record));
-    std::erase_if(spans, [](const Span& span) { return span.empty(); });
-    applied = back_issues_.writes_over(united(std::move(spans)), read_after);
-  }
-  return trim_to_lease(fill, [&](const Span& span) {
-    std::vector<Span> writes;
-    if (history_of_lead_ != nullptr && !planted(Bug::fill_passes_logged_write))
-      writes = history_of_lead_->unapplied_writes_over(span);
-    std::ranges::copy_if(applied, std::back_inserter(writes),
-                         [&](const Span& each) { return each.overlaps(span); });
-    return writes;
-  });
+bool Publisher::trim(wire::Fill& fill, LogPoint read_at) const {
+  LARCH_CHECK(read_at && read_at <= place_);
+  LatestWrites& writes = parts_.writes;
+  if (planted(Bug::fill_passes_applied_write)) read_at = place_;
+  const InputNumber until =
+      planted(Bug::fill_passes_logged_write) ? writes.date_of(place_) : WriteWindow::kEnd;
+  return trim_to_lease(fill, [&](const Span& span) { return writes.writes_over(span, read_at, until); });
 }
 
 // A run reads early, from whatever its agent has, and is rewound if that was old. So news that nobody has

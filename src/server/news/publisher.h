@@ -27,6 +27,7 @@ class Publisher {
     wire::Transport& transport;
     Host& host;
     const AppliedSessions& sessions;
+    LatestWrites& writes;
     const Options& options;
     Counters& counters;
   };
@@ -77,8 +78,7 @@ class Publisher {
     SubscriberId subscriber;
     Need need;
     bool meets_logged_write = false;
-    LogPoint floor;  // These three from its start on.
-    Index began_after;
+    LogPoint floor;  // Both from its start on.
     LogPoint began_at;
     ReadJobPtr job;
   };
@@ -101,7 +101,7 @@ class Publisher {
   void start_reads();
   void finish_reads();
   void answer(Subscriber& subscriber, const Reading& reading);
-  bool trim(wire::Fill& fill, Index read_after) const;
+  bool trim(wire::Fill& fill, LogPoint read_at) const;
   void refuse(wire::ConnectionId connection, const wire::Reads& reads);
   Instant push_news(Instant now);
   Instant refresh_idle(Instant now);

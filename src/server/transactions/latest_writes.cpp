@@ -103,6 +103,16 @@ bool LatestWrites::search(const Span& span, Term term, const InputNumber& needle
   });
 }
 
+std::vector<Span> LatestWrites::writes_over(const Span& span, LogPoint since, InputNumber until) {
+  if (!has_all_after(since)) return {span};
+  std::vector<Span> found;
+  size_t steps_left = kMostSearched;
+  const bool is_whole = window_.search(span, date_of(since), steps_left, [&](const WriteWindow::Seen& write) {
+    if (write.input <= until) found.push_back({std::string(write.begin), std::string(write.end)});
+  });
+  return is_whole ? found : std::vector{span};
+}
+
 bool LatestWrites::has_all_after(LogPoint place) const {
   return (whole_after_ && place >= whole_after_ && starts_.contains(place.term)) ||
          planted(Bug::trust_missed_writes);

@@ -17,6 +17,8 @@ namespace larch::server {
 // that is filed is pending or taken back.
 class LatestWrites {
  public:
+  static constexpr size_t kMostSearched = 2048;  // A read must not pay for each write of a flood.
+
   // `resumed` and `through` are as Applied::place.
   LatestWrites(size_t most_writes, LogPoint resumed);
 
@@ -34,6 +36,8 @@ class LatestWrites {
   // The same, among the writes that this server has logged in that term. It gives inputs, and not dates.
   bool search(const Span& span, Term term, const InputNumber& needless, size_t& steps_left,
               absl::FunctionRef<void(const WriteWindow::Seen&)> visit);
+  // What has been filed over the span since that place, up to a date. Or else the whole span.
+  std::vector<Span> writes_over(const Span& span, LogPoint since, InputNumber until = WriteWindow::kEnd);
 
  private:
   struct Pending {
