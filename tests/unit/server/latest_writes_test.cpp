@@ -38,6 +38,19 @@ TEST_F(LatestWritesTest, ALoggedWriteIsPendingUntilItAppliesOrFails) {
   EXPECT_EQ(verdict_on(chart(3)), "pending");
 }
 
+TEST_F(LatestWritesTest, AFillLearnsOfWhatHasAppliedOrIsLoggedSinceItsPlace) {
+  const Span file = Span::subtree(Key::of("PAT"));
+  for (const int64_t input : {1, 2, 3, 4}) log(input, Update{Set{chart(input), "x"}});
+  apply({kLed, {1}}, {chart(1)});
+  apply({kLed, {3}}, {chart(3)});
+  EXPECT_EQ(writes.writes_over(file, {kLed, {1}}), (std::vector{Span::node(chart(4)), Span::node(chart(3))}));
+  EXPECT_EQ(writes.writes_over(file, {Term{1}, {9}}), std::vector{file});
+  apply({kLed + 1, {1}}, {chart(5)});
+  EXPECT_EQ(writes.writes_over(file, {kLed, {3}}), std::vector{Span::node(chart(5))});
+  for (uint64_t input = 2; input < 100; ++input) apply({kLed + 1, {input}}, {chart(6)});
+  EXPECT_EQ(writes.writes_over(file, {kLed, {3}}), std::vector{file});  // It has forgotten some.
+}
+
 TEST_F(LatestWritesTest, AMergeThatHasAppliedCountsOnlyWhereItWrote) {
   log(1, Merge{Key::of("PAT"), Key::of("NEW")});
   EXPECT_EQ(verdict_on(chart(7)), "pending");

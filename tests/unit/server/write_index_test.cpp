@@ -32,6 +32,9 @@ TEST(WriteIndex, FindsOnlyWhatIsWrittenWithinACluster) {
   EXPECT_EQ(count(Span::subtree(Key::of("OR"))), 14);
   index.erase(spans);
   EXPECT_EQ(count(Span::subtree(Key::of("OR"))), 0);
+  index.insert(spans, 2);
+  index.erase(spans);  // Before it was filed.
+  EXPECT_EQ(count(Span::subtree(Key::of("OR"))), 0);
 }
 
 }  // namespace
