@@ -129,12 +129,15 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 
 void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   if (clients_.erase(connection) == 0) uplink_.on_close(now, connection, reason);
+  door_.on_gone({connection.value});
   if (cache_) cache_->turns().on_client_gone({connection.value});
   counters_.clients = clients_.size();
 }
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
+  now_ = now;
+  while (std::optional<Door::Call> call = door_.take_due(now)) let_in(now, *std::move(call));
   // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
   if (subscriber_) poll_subscriber(now);
   Instant wake = uplink_.poll(now);
@@ -149,7 +152,7 @@ Instant Core::poll(Instant now) {
     if (cache_) send_releases();
   }
   reassure_clients(now);
-  return std::min(wake, uplink_.flush(now));
+  return std::min({wake, uplink_.flush(now), std::max(door_.next_due(), now)});
 }
 
 // A Pong is as late as the log is. A client that moved for that would send all its calls again, and so make
@@ -270,6 +273,7 @@ void Core::on_detached() {
   if (cache_) cache_->on_detached();
   if (subscriber_) subscriber_->on_detached();
   guesser_.on_detached();
+  door_.on_detached(now_);
   escrow_.on_detached();
   leader_clock_ = {};
 }
@@ -316,6 +320,7 @@ bool Core::is_idle() const {
 std::string_view Core::leftover() const {
   if (!std::ranges::all_of(clients_, [](const auto& client) { return client.second.reading.empty(); }))
     return "a read";
+  if (door_.held() > 0) return "a call at the door";
   if (escrow_.awaits_replies()) return "a deposit";
   if (subscriber_ && !subscriber_->leftover().empty()) return subscriber_->leftover();
   return cache_ ? cache_->leftover() : "";
@@ -406,6 +411,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     client.largest_copy = wish->largest;
     client.reads_room = wish->range_layout == cache::LeaseTable::kRangeLayout;
     client.follows = wish->follows;
+    client.uses_door |= wish->follows;
     if (subscriber_ && wish->follows) subscriber_->on_wanted();
     return;
   }
@@ -436,6 +442,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
   if (auto* ping = std::get_if<wire::Ping>(&message); ping != nullptr && !uplink_.attached())
     return on_ping_while_detached(now, client, std::move(*ping));
   if (!uplink_.attached() || client.resends_unechoed > 0) return;
+  if (!std::holds_alternative<wire::Ping>(message)) {
+    if (std::optional<Door::Call> earlier = door_.take_call_of(client.route))
+      let_in(now, *std::move(earlier));
+  }
 
   if (std::holds_alternative<wire::Request>(message)) {
     on_request(now, client, message);
@@ -467,7 +477,21 @@ void Core::on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping
   client.pinged_at = now;
 }
 
+void Core::hold_back(const Client& client, wire::Message&& call) {
+  ++counters_.calls_held_back;
+  door_.hold(client.route, std::move(call));
+}
+
+void Core::let_in(Instant now, Door::Call&& call) {
+  Client& client = clients_.at(connection_of(call.first));
+  LARCH_CHECK(uplink_.attached() && client.uses_door && client.resends_unechoed == 0);
+  std::holds_alternative<wire::Request>(call.second) ? on_request(now, client, call.second)
+                                                     : on_reads(now, client, call.second);
+}
+
 void Core::on_request(Instant now, Client& client, wire::Message& message) {
+  if (client.uses_door && !door_.lets_pass(now, client.route, message))
+    return hold_back(client, std::move(message));
   auto& request = std::get<wire::Request>(message);
   request.route = client.route;
   const size_t backlog = uplink_.backlog();
@@ -479,6 +503,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
+  if (client.uses_door) door_.on_sent(now, client.route, message);
   Cache* const readers = cache_for(client.follows);
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, readers, request.session);
   if (cache_) {
@@ -505,6 +530,10 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message, bool ha
     if (answer_from_cache(now, *cache, client, reads)) return fetch_ahead(now, cache, reads.session);
     if (guess && answer_by_guess(now, *cache, reads, *guess)) return;
   }
+  if (client.uses_door && !door_.lets_pass(now, client.route, message)) {
+    if (guess) reads.reads.front() = *guess;
+    return hold_back(client, std::move(message));
+  }
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
@@ -514,6 +543,7 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message, bool ha
   const cache::Miss* miss = can_fetch(cache) && cache->follows() ? cache->miss() : nullptr;
   if (miss != nullptr && !has_waited && cache->awaits_record(*miss)) return subscriber_->park(reads, *miss);
   counters_.reads_forwarded += reads.reads.size();
+  if (client.uses_door) door_.on_sent(now, client.route, message);
   guesser_.on_forwarded(reads, guess.has_value());
   if (can_fetch(cache)) cache->before_forwarding(now, reads);
   if (reads.allow_cached) fill_holes(now, cache, reads.session);
@@ -602,6 +632,10 @@ void Core::forward(Client& client, const wire::Message& message) {
 
 void Core::send_to(wire::Route route, wire::Message& message) {
   if (!clients_.contains(connection_of(route))) return;
+  if (const auto* reply = std::get_if<wire::Reply>(&message))
+    door_.on_answer(now_, route, reply->result.status);
+  if (const auto* answers = std::get_if<wire::Answers>(&message))
+    door_.on_answer(now_, route, answers->status);
   if (ClockStamp* stamp = wire::stamp_in(message)) *stamp = leader_clock_.stamp(now_);
   transport_.send(connection_of(route), message);
 }
@@ -611,6 +645,7 @@ void Core::dismiss(const Client& client, const std::string& reason) {
   const wire::ConnectionId connection = connection_of(client.route);
   transport_.send(connection, wire::Goodbye{reason});
   transport_.close(connection);
+  door_.on_gone(client.route);
   clients_.erase(connection);
   counters_.clients = clients_.size();
 }

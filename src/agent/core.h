@@ -6,6 +6,7 @@
 
 #include "agent/cache/cache.h"
 #include "agent/counters.h"
+#include "agent/door.h"
 #include "agent/subscriber.h"
 #include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
@@ -25,9 +26,9 @@ struct Options {
   std::vector<Key> charts;  // As in the Greeting.
 };
 
-// The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of
-// its own. Without an attachment it drops what clients send, and with each new one it has them send it again.
-// Only pings go ahead, right behind the Attach.
+// The logic of an agent: it carries all its clients on one attachment to the leader. It queues calls only at
+// its Door. Without an attachment it drops what clients send, and with each new one it has them send it
+// again. Only pings go ahead, right behind the Attach.
 class Core final : public wire::Endpoint, private Uplink::Listener {
  public:
   Core(wire::Transport& transport, const Options& options);
@@ -60,6 +61,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t largest_copy = 0;
     bool reads_room = false;
     bool follows = false;          // As in WantCopies.
+    bool uses_door = false;        // It has followed, so it is an M process, with one call at a time.
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // Its last since the last attachment, and when that came.
     std::optional<wire::Ping> ping;
@@ -101,6 +103,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_answers(Instant now, wire::Message& message);
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
+  void hold_back(const Client& client, wire::Message&& call);
+  void let_in(Instant now, Door::Call&& call);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message, bool has_waited = false);
   bool answer_from_cache(Instant now, Cache& cache, Client& client, const wire::Reads& reads);
@@ -124,6 +128,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   EscrowClient escrow_{transport_, uplink_.servers()};
   Shelf shelf_{table_};
   Guesser guesser_;
+  Door door_;
   std::optional<Cache> cache_;  // The leased one.
   // These two need a table too.
   std::optional<Cache> copy_;

@@ -18,6 +18,7 @@ struct Counters {
   uint64_t reads_cached = 0;
   uint64_t reads_on_copies = 0;
   uint64_t refusals = 0;
+  uint64_t calls_held_back = 0;
   uint64_t attachments = 0;
   uint64_t silences = 0;
   uint64_t fills = 0;
@@ -67,6 +68,7 @@ inline constexpr std::array kTotals = {
     Metric{"reads_cached", &Counters::reads_cached, "Reads answered from the agent's cache."},
     Metric{"reads_on_copies", &Counters::reads_on_copies, "Reads that clients answered from their copies."},
     Metric{"refusals", &Counters::refusals, "Messages refused as retryable, because of overload."},
+    Metric{"calls_held_back", &Counters::calls_held_back, "M calls that waited here, because of overload."},
     Metric{"attachments", &Counters::attachments, "Times attached to a leader."},
     Metric{"silences", &Counters::silences, "Attachments given up because the leader was silent."},
     Metric{"fills", &Counters::fills, "Ranges fetched."},
