@@ -51,6 +51,10 @@ bool AssumedLocks::keeps_any() const {
   return std::ranges::find(steps_, Kind::kept, &Step::kind) != steps_.end();
 }
 
+bool AssumedLocks::frees_any() const {
+  return std::ranges::find(steps_, Kind::unlock, &Step::kind) != steps_.end();
+}
+
 bool AssumedLocks::keeps(const Key& name) const {
   return std::ranges::any_of(steps_,
                              [&](const Step& step) { return step.kind == Kind::kept && step.name == name; });

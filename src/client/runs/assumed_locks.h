@@ -18,6 +18,7 @@ class AssumedLocks {
 
   bool empty() const { return steps_.empty(); }
   bool keeps_any() const;
+  bool frees_any() const;  // From before the run, by its name.
   bool keeps(const Key& name) const;
   bool keeps_near(const Key& name) const;     // One that overlaps it.
   bool frees_earlier(const Key& name) const;  // Whether it may free an overlapping lock from before the run.

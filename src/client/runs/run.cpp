@@ -49,7 +49,9 @@ void Run::State::excuse(Duration waited) {
     now.grace =
         kGraceUnderLock + std::max(now.waited_freely, std::min(now.waited, kLongestGrace - kGraceUnderLock));
   }
-  if (batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
+  // Others may be waiting for that unlock. And a shorter try is likelier to make its deadline.
+  const bool is_pressed = now.locks.frees_any() || (now.deadline != kNever && tries.late > 1);
+  if (!is_pressed && batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
     now.due = std::min(now.due + waited,
                        now.began + std::max(kLongestRunWithWaits, kLongestRun + now.waited_freely));
 }

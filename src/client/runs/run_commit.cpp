@@ -8,10 +8,14 @@
 namespace larch {
 namespace {
 
-// After two tries that missed their deadlines, as behind a slow recall, a reading ends the run instead. One
-// that mostly waited for reads counts for less, since the next will find those cached.
-constexpr int kLatenessOfTry = 3;
-constexpr int kMostLateness = 2 * kLatenessOfTry;
+// After so many tries that missed their deadlines, a reading ends the run instead. That may leave a header
+// really locked for trips, which in a rush makes all the others later still. So it takes only two if the
+// program's own computing is to blame.
+constexpr int kMostLateness = 12;
+constexpr Duration kLongComputing = 200ms;
+// A process's first commits may all have met a rush, which says nothing about its link.
+constexpr uint64_t kCommitsToKnowLink = 8;
+constexpr Duration kMostTravelAtFirst = 100ms;
 constexpr Duration kLeastMargin = 1ms;
 constexpr Duration kMostSlack = 16ms;
 
@@ -48,6 +52,11 @@ bool Run::State::is_probably_lost() const {
   return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
 }
 
+Duration Run::State::travel() const {
+  if (commits == 0) return {};
+  return commits < kCommitsToKnowLink ? std::min(quickest_commit, kMostTravelAtFirst) : quickest_commit;
+}
+
 // The leader's clock is known only from a stamp, which was on its way for a time, and then drifts.
 Duration Run::State::margin_before(Instant deadline) {
   const Instant stamped = source.stamped_at();
@@ -58,7 +67,7 @@ Duration Run::State::margin_before(Instant deadline) {
 
 // Its turn, if it has one still, goes on. Only a run that had met others needs another.
 Run::Next Run::State::on_late(Result cause) {
-  tries.late += 2 * now.waited > now.ended - now.began ? 1 : kLatenessOfTry;
+  tries.late += now.ended - now.began - now.waited > kLongComputing ? kMostLateness / 2 : 1;
   if (tries.lost > 0 && !tries.has_turn) {
     transaction.reads().forgive_try();
     guessing.on_lost({}, false);
@@ -122,7 +131,10 @@ Run::Next Run::State::on_applied(Result verdict) {
   if (stage != Stage::incrementing) {
     slack -= slack / 128;
     batch_losses += tries.lost > 0 ? 1 : -1;
-    batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
+    // One whose LOCK has only timed out is no batch job, however long that took.
+    const bool is_empty = !transaction.has_writes() && transaction.reads().empty() && now.locks.empty();
+    batch_losses =
+        now.ended < now.due || is_empty ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
     guessing.on_applied(!transaction.has_writes() && now.locks.empty(), tries.lost);
     if (!now.last) return close(Step::go_on, {});
     if (!now.has_sent_last) {
@@ -161,6 +173,7 @@ Run::Next Run::on_answer(Result answer) {
   State& state = *state_;
   if (state.stage == State::Stage::incrementing) return state.on_applied(std::move(answer));
   LARCH_CHECK(state.stage == State::Stage::committing);
+  ++state.commits;
   state.quickest_commit = std::min(state.quickest_commit, state.source.now() - state.now.ended);
   if (answer.ok()) return state.on_applied(std::move(answer));
   if (answer.status == Status::conflict && answer.number == kRanLate) {

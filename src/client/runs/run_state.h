@@ -80,7 +80,7 @@ struct Run::State {
   bool opens_record(const Read& read) const;
   bool assume(const Lock& lock);
   bool is_probably_lost() const;
-  Duration travel() const { return quickest_commit == Duration::max() ? Duration() : quickest_commit; }
+  Duration travel() const;
   Duration margin_before(Instant deadline);
   Next on_late(Result cause);
   Next commit();
@@ -103,6 +103,7 @@ struct Run::State {
   int batch_losses = 0;   // Of late, among runs that have each fallen due.
   bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
   Duration quickest_commit = Duration::max();
+  uint64_t commits = 0;
   Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.
   Stage stage = Stage::closed;
   Try now;
