@@ -207,3 +207,8 @@ The longest action took 7.0 s. The load is near the leader's limit, so the secon
 3. **A save loses 0.7 tries on average,** since a busy header has always changed. That is two more messages to the leader for each.
 
 No load that we tried holds a save's p99 within 100 ms. Not run: 20,000 processes in the mix, 1,000 agents, five minutes, added replicas, and data larger than memory.
+
+## With the door
+
+**The questions,** for three 8-core servers and twenty 8-core machines: do 20,000 sign on within 15 s, does twice the capacity leave the peak carried, and what does the leader's death then cost?
+One machine can't say. It holds about 2,000 such processes beside its other work, and they then starve the servers.
