@@ -18,6 +18,7 @@ class Overload : public RunStory {
     double rate = 0;
     Duration median{};
     double commits = 0;
+    double awaited = 0;
   };
 
   void SetUp() override {
@@ -50,10 +51,28 @@ class Overload : public RunStory {
     waits_.clear();
     counts_ = {};
     run(span);
+    return figures_of(span);
+  }
+  // Its cold reads follow its reading of the clock.
+  Figures sign_on_together() {
+    const Time began = now();
+    waits_.clear();
+    counts_ = {};
+    for (User* user : std::exchange(idle_, {})) {
+      start(*user, [=, chart = ++charts_](Mumps& m) {
+        hospital::act(m, {.user = user->number}, "signon");
+        read_cold(m, chart, 3 * kColdReads);
+      });
+    }
+    EXPECT_TRUE(run_until([this] { return idle_.size() == users_.size(); }, 60s));
+    return figures_of(now() - began);
+  }
+  Figures figures_of(Duration span) {
     if (waits_.empty()) return {};
     std::ranges::sort(waits_);
     const auto actions = static_cast<double>(waits_.size());
-    return {actions / seconds_in(span), waits_.at(waits_.size() / 2), counts_.commits / actions};
+    return {actions / seconds_in(span), waits_.at(waits_.size() / 2), counts_.commits / actions,
+            counts_.awaited / actions};
   }
   // Until all but a few users are free again. With no waste at all that would take 5 s.
   void expect_recovery_within(Duration limit) {
@@ -90,18 +109,22 @@ class Overload : public RunStory {
                                                    "vital",  "add",    "mail",   "task",   "allergy"};
     const std::string& action = kActions.at(timeline().random().below(kActions.size()));
     const hospital::Desk desk{.user = user.number, .patient = user.number};
-    user.job->start(
-        [=, chart = ++charts_](Mumps& m) {
-          m.set(Key::of("JOB", m.job()), "busy");
-          for (int part = 0; part < kColdReads; ++part) m.get(Key::of(fmt::format("C{}P{}", chart, part), 1));
-          hospital::act(m, desk, action);
-        },
-        [this, &user, began = now()](const Result& result) {
-          EXPECT_TRUE(result.ok());
-          waits_.push_back(now() - began);
-          counts_ += user.job->counts();
-          agent(0).after(kThinking, [this, &user] { idle_.push_back(&user); });
-        });
+    start(user, [=, chart = ++charts_](Mumps& m) {
+      m.set(Key::of("JOB", m.job()), "busy");
+      read_cold(m, chart, kColdReads);
+      hospital::act(m, desk, action);
+    });
+  }
+  static void read_cold(Mumps& m, int64_t chart, int parts) {
+    for (int part = 0; part < parts; ++part) m.get(Key::of(fmt::format("C{}P{}", chart, part), 1));
+  }
+  void start(User& user, const std::function<void(Mumps&)>& program) {
+    user.job->start(program, [this, &user, began = now()](const Result& result) {
+      EXPECT_TRUE(result.ok());
+      waits_.push_back(now() - began);
+      counts_ += user.job->counts();
+      agent(0).after(kThinking, [this, &user] { idle_.push_back(&user); });
+    });
   }
 
   std::deque<User> users_;
@@ -119,6 +142,15 @@ TEST_P(Overload, TwiceThePeakLeavesMuchOfItCarriedAndIsSoonOver) {
   EXPECT_GT(surge.rate, kPeak / 3);
   EXPECT_LT(surge.commits, 2);
   expect_recovery_within(15s);
+}
+
+TEST_P(Overload, AllSignOnAtOnce) {
+  offer(0, 1s);
+  const Figures rush = sign_on_together();
+  RecordProperty(
+      "rush", fmt::format("{:.1f}/s, {:.2f} commits, {:.2f} awaited", rush.rate, rush.commits, rush.awaited));
+  EXPECT_GT(rush.rate, kPeak / 5);
+  EXPECT_EQ(rush.awaited, 0);
 }
 
 TEST_P(Overload, SoAreTenSecondsOfStarvation) {
