@@ -135,6 +135,7 @@ bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
 Duration Session::in_recalls() const { return link_->driver().core().in_recalls(); }
 uint32_t Session::grain() const { return link_->driver().core().grain(); }
+Duration Session::quickest_trip() const { return link_->driver().core().quickest_trip(); }
 Instant Session::stamped_at() const { return link_->driver().core().stamped_at(); }
 
 bool Session::foresees_refusal(const Command& command) const {

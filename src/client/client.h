@@ -197,6 +197,7 @@ class Session {
   bool foresees_refusal(const Read& read) const;
   Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
   uint32_t grain() const;                 // As RunSource::grain.
+  Duration quickest_trip() const;         // As RunSource::quickest_trip.
   Instant stamped_at() const;             // As RunSource::stamped_at.
   Duration in_recalls() const;  // How long this process's writes have waited for others' caches, in all.
 

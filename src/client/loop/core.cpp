@@ -236,6 +236,8 @@ void Core::on_pong(Instant now, const wire::Pong& pong) {
   for (const wire::Pong::Signals& sent : pong.signals) on_signals(sent);
   const auto ping = pings_.extract(pong.tag);
   if (!ping) return;
+  if (const Duration trip = now - ping.mapped().sent; quickest_trip() == 0s || trip < quickest_trip())
+    quickest_trip_.store(trip, std::memory_order_relaxed);
   unheard_since_ = kNever;
   dial_backoff_.reset();
   for (const auto& [id, number] : ping.mapped().visits) {

@@ -65,8 +65,10 @@ class Core final : public wire::Endpoint {
 
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
+  wire::Grain grain() const { return grain_.load(std::memory_order_relaxed); }     // Of the last Reply.
+  // Of any ping, or none. Any thread may ask.
+  Duration quickest_trip() const { return quickest_trip_.load(std::memory_order_relaxed); }
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
-  wire::Grain grain() const { return grain_.load(std::memory_order_relaxed); }  // Of the last Reply.
   Instant stamped_at() const { return stamped_at_.load(std::memory_order_relaxed); }
   Duration in_recalls() const {
     return in_recalls_.load(std::memory_order_relaxed);
@@ -145,6 +147,7 @@ class Core final : public wire::Endpoint {
   LeaderClock leader_clock_;
   std::atomic<wire::Grain> grain_ = 0;
   std::atomic<Instant> stamped_at_ = kNever;
+  std::atomic<Duration> quickest_trip_{};
   std::atomic<Duration> in_recalls_{};
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};

@@ -11,11 +11,10 @@ namespace {
 // After so many tries that missed their deadlines, a reading ends the run instead. That may leave a header
 // really locked for trips, which in a rush makes all the others later still. So it takes only two if the
 // program's own computing is to blame.
-constexpr int kMostLateness = 12;
+constexpr int kMostLateness = 32;
 constexpr Duration kLongComputing = 200ms;
-// A process's first commits may all have met a rush, which says nothing about its link.
-constexpr uint64_t kCommitsToKnowLink = 8;
-constexpr Duration kMostTravelAtFirst = 100ms;
+// Beyond a ping. All of a process's commits may have met a rush, which says nothing about its link.
+constexpr Duration kMostExtraTravel = 50ms;
 constexpr Duration kLeastMargin = 1ms;
 constexpr Duration kMostSlack = 16ms;
 
@@ -53,15 +52,17 @@ bool Run::State::is_probably_lost() const {
 }
 
 Duration Run::State::travel() const {
-  if (commits == 0) return {};
-  return commits < kCommitsToKnowLink ? std::min(quickest_commit, kMostTravelAtFirst) : quickest_commit;
+  if (quickest_commit == Duration::max()) return {};
+  return std::min(quickest_commit, source.quickest_trip() + kMostExtraTravel);
 }
 
 // The leader's clock is known only from a stamp, which was on its way for a time, and then drifts.
 Duration Run::State::margin_before(Instant deadline) {
   const Instant stamped = source.stamped_at();
-  if (stamped == kNever) return Duration::max() / 4;
-  const Duration age = std::max(deadline - stamped, Duration());
+  has_had_stamp |= stamped != kNever;
+  // After a failover the next answer brings another. Without it the commit is refused.
+  if (stamped == kNever && (!has_had_stamp || tries.lost + tries.late > 0)) return Duration::max() / 4;
+  const Duration age = deadline - std::min(stamped, deadline);
   return kLeastMargin + travel() + slack + (age - shortened_for_drift(age));
 }
 
@@ -173,7 +174,6 @@ Run::Next Run::on_answer(Result answer) {
   State& state = *state_;
   if (state.stage == State::Stage::incrementing) return state.on_applied(std::move(answer));
   LARCH_CHECK(state.stage == State::Stage::committing);
-  ++state.commits;
   state.quickest_commit = std::min(state.quickest_commit, state.source.now() - state.now.ended);
   if (answer.ok()) return state.on_applied(std::move(answer));
   if (answer.status == Status::conflict && answer.number == kRanLate) {

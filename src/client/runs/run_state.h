@@ -103,7 +103,7 @@ struct Run::State {
   int batch_losses = 0;   // Of late, among runs that have each fallen due.
   bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
   Duration quickest_commit = Duration::max();
-  uint64_t commits = 0;
+  bool has_had_stamp = false;
   Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.
   Stage stage = Stage::closed;
   Try now;

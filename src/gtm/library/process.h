@@ -116,6 +116,7 @@ class Process {
   }
   Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
   uint32_t grain() const { return session_->grain(); }
+  Duration quickest_trip() const { return session_->quickest_trip(); }
   Instant stamped_at() const { return session_->stamped_at(); }
   Duration in_recalls() const { return session_ && !forked_ ? session_->in_recalls() : Duration(); }
   void note_routine_if_due() {

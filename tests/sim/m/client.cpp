@@ -132,6 +132,7 @@ void Session::set_following(bool follows) { engine().core.set_following(follows)
 void Session::ask_for_news(const client::Floor& floor) { engine().core.ask_for_news(floor); }
 Duration Session::in_recalls() const { return engine().core.in_recalls(); }
 uint32_t Session::grain() const { return engine().core.grain(); }
+Duration Session::quickest_trip() const { return engine().core.quickest_trip(); }
 Instant Session::stamped_at() const { return engine().core.stamped_at(); }
 bool Session::is_limited() const { return engine().core.is_limited(); }
 bool Session::foresees_refusal(const Command& command) const {

@@ -53,6 +53,7 @@ class Session {
   SessionState state() const;
   bool holds_all(const std::vector<Key>& names) const;
 
+  Duration quickest_trip() const;
   Instant stamped_at() const;
   Duration in_recalls() const;
   uint32_t grain() const;

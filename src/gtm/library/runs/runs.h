@@ -99,6 +99,7 @@ class Runs final : rewind::Owner, Speculation {
     Instant now() override { return BootClock::now(); }
     Duration wall_clock() override { return gtm::wall_clock(); }
     uint32_t grain() override { return process.grain(); }
+    Duration quickest_trip() override { return process.quickest_trip(); }
     Instant stamped_at() override { return process.stamped_at(); }
     void sleep(Duration span) override { sleep_for(span); }
 
