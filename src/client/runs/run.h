@@ -28,8 +28,9 @@ class RunSource {
   virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
   // When this process last learnt the leader's time. With kNever, no commit can have a deadline.
   virtual Instant stamped_at() { return kNever; }
-  virtual Duration quickest_trip() { return {}; }  // Of a ping, which waits behind no other work.
-  virtual uint32_t grain() { return 0; }           // The wire::Grain that this process was last told.
+  virtual Duration quickest_trip() { return {}; }          // Of a ping, which waits behind no other work.
+  virtual Duration computed() { return Duration::max(); }  // The processor's time in this try.
+  virtual uint32_t grain() { return 0; }                   // The wire::Grain that this process was last told.
   virtual void sleep(Duration /*span*/) {}
 };
 

@@ -68,7 +68,7 @@ Duration Run::State::margin_before(Instant deadline) {
 
 // Its turn, if it has one still, goes on. Only a run that had met others needs another.
 Run::Next Run::State::on_late(Result cause) {
-  tries.late += now.ended - now.began - now.waited > kLongComputing ? kMostLateness / 2 : 1;
+  tries.late += std::min(now.ended - now.began, source.computed()) > kLongComputing ? kMostLateness / 2 : 1;
   if (tries.lost > 0 && !tries.has_turn) {
     transaction.reads().forgive_try();
     guessing.on_lost({}, false);

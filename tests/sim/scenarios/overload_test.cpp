@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "agent/door.h"
 #include "sim/scenarios/hospital.h"
 #include "sim/scenarios/run_story.h"
 
@@ -19,6 +20,7 @@ class Overload : public RunStory {
     Duration median{};
     double commits = 0;
     double awaited = 0;
+    Duration longest{};
   };
 
   void SetUp() override {
@@ -41,6 +43,7 @@ class Overload : public RunStory {
     offer(0, 0s);
     EXPECT_TRUE(run_until([this] { return idle_.size() == users_.size(); }, 5s));
     EXPECT_EQ(timeline().failure(), "");
+    RecordProperty("handovers", static_cast<int>(total(&server::Counters::leads_given_up)));
   }
 
   void slow_servers_by(int factor) {
@@ -72,7 +75,7 @@ class Overload : public RunStory {
     std::ranges::sort(waits_);
     const auto actions = static_cast<double>(waits_.size());
     return {actions / seconds_in(span), waits_.at(waits_.size() / 2), counts_.commits / actions,
-            counts_.awaited / actions};
+            counts_.awaited / actions, waits_.back()};
   }
   // Until all but a few users are free again. With no waste at all that would take 5 s.
   void expect_recovery_within(Duration limit) {
@@ -151,6 +154,47 @@ TEST_P(Overload, AllSignOnAtOnce) {
       "rush", fmt::format("{:.1f}/s, {:.2f} commits, {:.2f} awaited", rush.rate, rush.commits, rush.awaited));
   EXPECT_GT(rush.rate, kPeak / 5);
   EXPECT_EQ(rush.awaited, 0);
+}
+
+TEST_P(Overload, ALeadersDeathNearThePeakDelaysNobodyForLong) {
+  offer(kPeak * 0.7, 4s);
+  leader().kill();
+  const Figures after = offer(kPeak * 0.7, 8s);
+  RecordProperty("failover",
+                 fmt::format("longest {} ms, {:.2f} awaited", after.longest / 1ms, after.awaited));
+}
+
+// They fill the door's window, and no server is to blame.
+TEST_P(Overload, ACrowdAtALockKeepsOutNeitherItsHolderNorOthers) {
+  offer(0, 1s);
+  slow_servers_by(0);
+  const Key chart = Key::of("CHART", 1);
+  Mumps& holder = job_at(0);
+  Mumps& viewer = job_at(0);
+  finish(holder, [&](Mumps& m) { m.lock({chart}); });
+  run(agent::Door::kNewLock);
+  std::vector<Mumps*> jobs;
+  for (size_t each = 0; each < 3 * agent::Door::kFirstWindow; ++each) jobs.push_back(&job_at(0));
+  std::vector<Pending> crowd;
+  for (Mumps* job : jobs) {
+    crowd.push_back(launch(*job, [&](Mumps& m) {
+      m.lock({chart});
+      m.clock(1us);
+      m.unlock({chart});
+    }));
+  }
+  for (int view = 0; view < 20; ++view) {
+    const Pending seen = launch(viewer, [=](Mumps& m) { read_cold(m, -view, 1); });
+    ASSERT_TRUE(run_until([&] { return seen->has_value(); }, 100ms)) << "a view waited for the crowd";
+    run(agent::Door::kPause);
+  }
+  const Time began = now();
+  finish(holder, [&](Mumps& m) {
+    m.set(chart, "saved");
+    m.unlock({chart});
+  });
+  EXPECT_LT(now() - began, 100ms);
+  for (const Pending& each : crowd) EXPECT_TRUE(await(each).ok());
 }
 
 TEST_P(Overload, SoAreTenSecondsOfStarvation) {
