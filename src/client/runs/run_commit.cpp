@@ -12,7 +12,7 @@ namespace {
 // really locked for trips, which in a rush makes all the others later still. So it takes only two if the
 // program's own computing is to blame.
 constexpr int kMostLateness = 32;
-constexpr Duration kLongComputing = 200ms;
+constexpr Duration kLongComputing = 100ms;
 // Beyond a ping. All of a process's commits may have met a rush, which says nothing about its link.
 constexpr Duration kMostExtraTravel = 50ms;
 constexpr Duration kLeastMargin = 1ms;

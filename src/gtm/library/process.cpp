@@ -1,5 +1,6 @@
 #include "gtm/library/process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 #include "gtm/library/host.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "gtm/library/rewind/rewind.h"
 #include "tree/move_position.h"
 #include "tree/transaction/guesses.h"
 
@@ -123,7 +125,8 @@ Result Process::ask(const Read& read, const Condition& gives_up, When when) {
 }
 
 std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_up) {
-  std::optional<Result> turn = await_result(claim, gives_up);
+  std::optional<Result> turn =
+      await_dozing(claim, gives_up, BootClock::now() + kLongestWait, kNever, /*ends_doze=*/true);
   if (turn) floor_.on_turn(*turn);
   return turn;
 }
@@ -372,13 +375,17 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
 
 // It dozes only between those times, and only while the lease is sure, since an outage is told by the clock.
 std::optional<Result> Process::await_dozing(Ticket& ticket, const Condition& gives_up, Instant from,
-                                            Instant until) {
-  bool ends_doze = false;
+                                            Instant until, bool ends_doze) {
+  bool is_long = false;
+  const absl::Cleanup wake_watchdog = [&] {
+    if (is_long) rewind::on_long_wait(false);
+  };
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       doubted_since_ = kNever;
       return result;
     }
+    rewind::on_long_wait(is_long = true);
     if (is_told_to_stop()) {
       session_->cancel_lock();
       // The stop must be served before the program hears of this, so no transaction may hold it back.

@@ -161,7 +161,8 @@ class Process {
   std::optional<Result> await_result(Ticket& ticket, const Condition& gives_up) {
     return await_dozing(ticket, gives_up, kNever, kNever);
   }
-  std::optional<Result> await_dozing(Ticket& ticket, const Condition& gives_up, Instant from, Instant until);
+  std::optional<Result> await_dozing(Ticket& ticket, const Condition& gives_up, Instant from, Instant until,
+                                     bool ends_doze = false);  // By its notice.
 
   const Interpreter& interpreter_;
   const Settings settings_;

@@ -78,6 +78,8 @@ void set_deadline(Instant deadline) {
   if (has_checkpoint()) engine().deadline = deadline;
 }
 
+void on_long_wait(bool /*goes_on*/) {}
+
 void safe_point() {
   if (has_waiting_signal()) settle(Cause::signal, "signal");
   if (BootClock::now() < engine().deadline) return;

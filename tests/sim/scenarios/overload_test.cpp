@@ -184,7 +184,7 @@ TEST_P(Overload, ACrowdAtALockKeepsOutNeitherItsHolderNorOthers) {
     }));
   }
   for (int view = 0; view < 20; ++view) {
-    const Pending seen = launch(viewer, [=](Mumps& m) { read_cold(m, -view, 1); });
+    const Pending seen = launch(viewer, [=](Mumps& m) { m.get(Key::of(fmt::format("V{}", view))); });
     ASSERT_TRUE(run_until([&] { return seen->has_value(); }, 100ms)) << "a view waited for the crowd";
     run(agent::Door::kPause);
   }

@@ -85,6 +85,9 @@ void shed_memory();
 
 // Replaces any earlier one. kNever clears it. Moving it later costs no system call.
 void set_deadline(Instant deadline);
+// At each look of a long wait, and at its end. Nothing can be settled meanwhile, and thousands of processes
+// that kept trying would fill their machine.
+void on_long_wait(bool goes_on);
 // Whether a handler is waiting to run. A long wait in the library should look, since
 // run_postponed_handlers() does nothing while there is a checkpoint.
 bool has_waiting_signal();

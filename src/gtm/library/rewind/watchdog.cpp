@@ -29,6 +29,7 @@ constexpr std::array kFaults{SIGSEGV, SIGBUS, SIGFPE, SIGILL};
 constexpr Duration kRetryInLibc = 50us;
 constexpr Duration kRetryInLibrary = 500us;
 constexpr Duration kLongestRetry = 32ms;
+constexpr Duration kRetryInWait = 1s;
 
 const Engine* watched_engine = nullptr;
 Memory compiled;
@@ -221,6 +222,11 @@ void set_deadline(Instant when) {
   if (!has_checkpoint()) return;
   deadline = when;
   bark_in_time();
+}
+
+void on_long_wait(bool goes_on) {
+  retry_in_library = goes_on ? kRetryInWait : kRetryInLibrary;
+  if (!goes_on && has_news && has_checkpoint()) look_again(kRetryInLibrary);
 }
 
 bool has_waiting_signal() { return has_checkpoint() && waiting_signal() != 0; }

@@ -345,7 +345,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   }
   if (next.step == Step::try_again && !next.calls.empty()) {
     for (larch::Call& call : next.calls) claim_.emplace(process_.start(std::move(call)));
-    claim_->notify_on_loop([] {});
+    claim_->notify_on_loop(end_doze);
   } else {
     send(std::move(next.calls));
   }

@@ -100,6 +100,7 @@ class Runs final : rewind::Owner, Speculation {
     Duration wall_clock() override { return gtm::wall_clock(); }
     uint32_t grain() override { return process.grain(); }
     Duration quickest_trip() override { return process.quickest_trip(); }
+    Duration computed() override { return processor_time() - runs.try_.computed_before; }
     Instant stamped_at() override { return process.stamped_at(); }
     void sleep(Duration span) override { sleep_for(span); }
 
