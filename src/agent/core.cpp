@@ -136,7 +136,6 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
-  now_ = now;
   while (std::optional<Door::Call> call = door_.take_due(now)) let_in(now, *std::move(call));
   // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
   if (subscriber_) poll_subscriber(now);
@@ -485,6 +484,7 @@ void Core::hold_back(const Client& client, wire::Message&& call) {
 void Core::let_in(Instant now, Door::Call&& call) {
   Client& client = clients_.at(connection_of(call.first));
   LARCH_CHECK(uplink_.attached() && client.uses_door && client.resends_unechoed == 0);
+  now_ = now;
   std::holds_alternative<wire::Request>(call.second) ? on_request(now, client, call.second)
                                                      : on_reads(now, client, call.second);
 }
