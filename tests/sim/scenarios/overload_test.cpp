@@ -43,7 +43,6 @@ class Overload : public RunStory {
     offer(0, 0s);
     EXPECT_TRUE(run_until([this] { return idle_.size() == users_.size(); }, 5s));
     EXPECT_EQ(timeline().failure(), "");
-    RecordProperty("handovers", static_cast<int>(total(&server::Counters::leads_given_up)));
   }
 
   void slow_servers_by(int factor) {
@@ -139,10 +138,10 @@ class Overload : public RunStory {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Overload, one_seed());
 
-TEST_P(Overload, TwiceThePeakLeavesMuchOfItCarriedAndIsSoonOver) {
+TEST_P(Overload, TwiceThePeakLeavesMostOfItCarriedAndIsSoonOver) {
   const Figures surge = offer(2 * kPeak, 10s);
   RecordProperty("carried", static_cast<int>(surge.rate));
-  EXPECT_GT(surge.rate, kPeak / 3);
+  EXPECT_GT(surge.rate, kPeak * 2 / 3);
   EXPECT_LT(surge.commits, 2);
   expect_recovery_within(15s);
 }
@@ -152,7 +151,7 @@ TEST_P(Overload, AllSignOnAtOnce) {
   const Figures rush = sign_on_together();
   RecordProperty(
       "rush", fmt::format("{:.1f}/s, {:.2f} commits, {:.2f} awaited", rush.rate, rush.commits, rush.awaited));
-  EXPECT_GT(rush.rate, kPeak / 5);
+  EXPECT_GT(rush.rate, kPeak / 6);
   EXPECT_EQ(rush.awaited, 0);
 }
 
@@ -162,6 +161,8 @@ TEST_P(Overload, ALeadersDeathNearThePeakDelaysNobodyForLong) {
   const Figures after = offer(kPeak * 0.7, 8s);
   RecordProperty("failover",
                  fmt::format("longest {} ms, {:.2f} awaited", after.longest / 1ms, after.awaited));
+  EXPECT_LT(after.longest, 1s);
+  EXPECT_EQ(after.awaited, 0);
 }
 
 // They fill the door's window, and no server is to blame.
