@@ -2,7 +2,6 @@
 
 #include <map>
 #include <random>
-#include <ranges>
 #include <set>
 
 #include "server/coherence/range_index.h"
@@ -50,7 +49,8 @@ TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
       }
       ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
       const int* same = index.find(probe);
-      ASSERT_EQ(same != nullptr, std::ranges::count(model | std::views::values, probe) > 0);
+      ASSERT_EQ(same != nullptr,
+                std::ranges::any_of(model, [&](const auto& each) { return each.second == probe; }));
       ASSERT_TRUE(same == nullptr || model.at(*same) == probe);
     }
     EXPECT_TRUE(index.empty());
@@ -86,8 +86,9 @@ TEST(RangeIndex, FindsExactlyWhatAScanFinds) {
       }
       ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
       const RangeIndex::Entry* same = index.find(probes.front());
-      ASSERT_EQ(same != nullptr,
-                std::ranges::count(model | std::views::values, probes.front(), &RangeIndex::Entry::span) > 0);
+      ASSERT_EQ(same != nullptr, std::ranges::any_of(model, [&](const auto& each) {
+                  return each.second.span == probes.front();
+                }));
       ASSERT_TRUE(same == nullptr || same->span == probes.front());
     }
   }
