@@ -166,7 +166,7 @@ std::vector<std::string> outlook_of(const Membership& membership) {
     } else if (are_enough_without(site, Enough::to_agree, membership)) {
       fate = "writes wait until its voters are made replicas";
     } else if (membership.spans_sites()) {
-      fate = "no write is lost, but the cluster stops";
+      fate = "the cluster stops, and a promotion or a forced election may give up the last writes";
     } else if (std::ranges::none_of(membership.members, [&](const Member& member) {
                  return member.has_store() && member.site != site;
                })) {
