@@ -134,6 +134,9 @@ void Session::set_routine(std::string_view name) {
 bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
 Duration Session::in_recalls() const { return link_->driver().core().in_recalls(); }
+bool Session::is_busy(const Key& counter) const {
+  return link_->driver().core().busy_counters().has(counter);
+}
 uint32_t Session::grain() const { return link_->driver().core().grain(); }
 Duration Session::quickest_trip() const { return link_->driver().core().quickest_trip(); }
 Instant Session::stamped_at() const { return link_->driver().core().stamped_at(); }

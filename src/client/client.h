@@ -195,10 +195,11 @@ class Session {
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
   bool foresees_refusal(const Read& read) const;
-  Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
-  uint32_t grain() const;                 // As RunSource::grain.
-  Duration quickest_trip() const;         // As RunSource::quickest_trip.
-  Instant stamped_at() const;             // As RunSource::stamped_at.
+  Key edge_of(const Query& query) const;   // As AsyncSession::edge_of.
+  uint32_t grain() const;                  // As RunSource::grain.
+  Duration quickest_trip() const;          // As RunSource::quickest_trip.
+  Instant stamped_at() const;              // As RunSource::stamped_at.
+  bool is_busy(const Key& counter) const;  // As RunSource::is_busy.
   Duration in_recalls() const;  // How long this process's writes have waited for others' caches, in all.
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/busy_counters.h"
 #include "wire/commands.h"
 #include "wire/grain.h"
 
@@ -90,7 +91,8 @@ struct Opened {
   SessionId session;
   Since<8, ClockStamp> stamp;                     // As in a Reply.
   Since<8, std::chrono::microseconds> logged_at;  // The date of the Open's entry, for a usage::Trail.
-  LARCH_OPEN_FIELDS(route, nonce, status, session, stamp, logged_at)
+  Since<8, BusyCounters> busy;
+  LARCH_OPEN_FIELDS(route, nonce, status, session, stamp, logged_at, busy)
 };
 
 // Which charts sessions have touched, each as a usage::Visit. Servers only log them, for the archive.
@@ -133,7 +135,8 @@ struct Reply {
   Since<8, Grain> grain;
   LogPoint
       floor;  // Its caller may read nothing older from now on. No write that was logged before it is later.
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls, grain, floor)
+  Since<8, BusyCounters> busy;
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls, grain, floor, busy)
 };
 // Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
 struct KeepTurn {

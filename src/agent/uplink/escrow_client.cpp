@@ -77,7 +77,8 @@ void EscrowClient::reply_early(const Call& call, const Awaited& awaited) {
                       .number = number,
                       .result = awaited.result,
                       .in_recalls = {awaited.in_recalls},
-                      .floor = awaited.floor});
+                      .floor = awaited.floor,
+                      .busy = {busy_}});
 }
 
 void EscrowClient::give_turn_after(Call call) {
@@ -91,6 +92,7 @@ void EscrowClient::give_turn_after(Call call) {
 }
 
 EscrowClient::Sequel EscrowClient::on_reply(const wire::Reply& reply) {
+  busy_ = reply.busy.value;
   const Call call{reply.route, reply.session, reply.number};
   const auto ended = awaited_.extract(call);
   if (!ended) return Sequel::pass_on;

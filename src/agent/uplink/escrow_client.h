@@ -62,6 +62,7 @@ class EscrowClient {
   const Servers& servers_;
   wire::Escrow escrow_;
   wire::ReceiptId last_tag_;
+  wire::BusyCounters busy_;                     // Of the leader's last Reply.
   absl::flat_hash_map<Call, Awaited> awaited_;  // Until the leader's Reply.
   std::vector<wire::Reply> replies_;
 };

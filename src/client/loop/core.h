@@ -11,6 +11,7 @@
 
 #include "base/backoff.h"
 #include "client/async_client.h"
+#include "client/loop/busy_list.h"
 #include "client/loop/shared_copies.h"
 #include "client/session_handle.h"
 #include "rights/rights.h"
@@ -66,6 +67,7 @@ class Core final : public wire::Endpoint {
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
   wire::Grain grain() const { return grain_.load(std::memory_order_relaxed); }     // Of the last Reply.
+  const BusyList& busy_counters() const { return busy_counters_; }                 // Likewise.
   // Of any ping, or none. Any thread may ask.
   Duration quickest_trip() const { return quickest_trip_.load(std::memory_order_relaxed); }
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
@@ -146,6 +148,7 @@ class Core final : public wire::Endpoint {
   std::atomic<bool> is_limited_ = false;
   LeaderClock leader_clock_;
   std::atomic<wire::Grain> grain_ = 0;
+  BusyList busy_counters_;
   std::atomic<Instant> stamped_at_ = kNever;
   std::atomic<Duration> quickest_trip_{};
   std::atomic<Duration> in_recalls_{};

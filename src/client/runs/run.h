@@ -31,6 +31,7 @@ class RunSource {
   virtual Duration quickest_trip() { return {}; }          // Of a ping, which waits behind no other work.
   virtual Duration computed() { return Duration::max(); }  // The processor's time in this try.
   virtual uint32_t grain() { return 0; }                   // The wire::Grain that this process was last told.
+  virtual bool is_busy(const Key& /*counter*/) { return false; }  // By the last wire::BusyCounters.
   virtual void sleep(Duration /*span*/) {}
 };
 

@@ -104,8 +104,30 @@ bool Run::State::is_by_forecast(const Key& culprit) const {
                           }));
 }
 
+// Whether a first try was refused for its copy of a counter. The leader says how busy those are, so such a
+// loss teaches this process nothing.
+bool Run::State::was_behind_at(const Key& culprit) const {
+  return stage == Stage::committing && now.has_read_early && !now.had_turn && tries.lost == 0 &&
+         std::ranges::count(now.forecasts, culprit, &Forecast::key) > 0 &&
+         std::ranges::count(transaction.reads().guesses(), culprit, &Condition::key) == 0;
+}
+
+std::optional<Key> Run::State::busy_counter() const {
+  for (const Forecast& forecast : now.forecasts) {
+    if (source.is_busy(forecast.key)) return forecast.key;
+  }
+  return std::nullopt;
+}
+
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
+  const bool was_behind = !is_for_lock && was_behind_at(cause.key);
+  // The refusal has brought the news, and with no rival a claim would be a needless trip.
+  if (was_behind && !busy_counter() && !std::exchange(tries.went_unclaimed, true)) {
+    transaction = {};
+    begin_try();
+    return {Step::try_again, {}, std::move(cause)};
+  }
   const bool was_doomed = !is_for_lock && is_by_forecast(cause.key);
   tries.lost_its_record =
       now.had_turn && is_for_lock && guessing.new_records().has_new_number(cause.key.bytes);
@@ -119,7 +141,7 @@ Run::Next Run::State::lose(Result cause) {
   if (tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
   guessing.new_records().on_lost(cause.key, now.forecasts);
-  guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
+  guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock && !was_behind);
   // The next try will end before that lock. A wait for a turn would only put off the start of its timeout.
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
   if (is_for_lock && std::ranges::any_of(transaction.reads().locks(), is_awaited)) {

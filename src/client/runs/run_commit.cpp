@@ -46,9 +46,13 @@ bool Run::take_reading(Duration tick) {
   return true;
 }
 
-bool Run::State::is_probably_lost() const {
-  if (!transaction.reads().can_be_checked()) return true;
-  return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
+// If the try is so likely to lose that its commit isn't worth sending. The key may be empty.
+std::optional<Key> Run::State::likely_culprit() const {
+  const Key& doubted = guessing.doubted().empty() ? now.busy_lock : guessing.doubted();
+  if (!transaction.reads().can_be_checked()) return doubted;
+  if (tries.has_turn) return std::nullopt;
+  if (!doubted.empty()) return doubted;
+  return tries.lost == 0 ? busy_counter() : std::nullopt;
 }
 
 Duration Run::State::travel() const {
@@ -163,11 +167,11 @@ Run::Next Run::end(std::optional<Increment> last) {
   state.is_batch = state.now.ended >= state.now.due;
   state.now.last = std::move(last);
   state.now.forecasts = state.forecasts.end_try(state.tries.has_turn && !state.tries.lacks_lock);
-  if (!state.is_probably_lost()) return state.commit();
-  return state.lose(
-      {.status = Status::conflict,
-       .value = "what the run assumed has probably changed",
-       .key = state.guessing.doubted().empty() ? state.now.busy_lock : state.guessing.doubted()});
+  std::optional<Key> culprit = state.likely_culprit();
+  if (!culprit) return state.commit();
+  return state.lose({.status = Status::conflict,
+                     .value = "what the run assumed has probably changed",
+                     .key = *std::move(culprit)});
 }
 
 Run::Next Run::on_answer(Result answer) {

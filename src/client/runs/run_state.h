@@ -52,6 +52,7 @@ struct Run::State {
     // back to the claims, or a crowd would keep that queue full for ever.
     std::vector<Key> brief_waits;
     bool has_turn = false;
+    bool went_unclaimed = false;   // After a loss, which is not counted either.
     bool lacks_lock = false;       // So its turn ends early, and says nothing about its forecasts.
     bool lost_its_record = false;  // To its lock's holder, as all behind it would. So it holds the line.
     Key culprit;                   // Of its first loss, until its claims are to name more than that.
@@ -79,7 +80,7 @@ struct Run::State {
   void note_set(const Set& set);
   bool opens_record(const Read& read) const;
   bool assume(const Lock& lock);
-  bool is_probably_lost() const;
+  std::optional<Key> likely_culprit() const;
   Duration travel() const;
   Duration margin_before(Instant deadline);
   Next on_late(Result cause);
@@ -89,6 +90,8 @@ struct Run::State {
   Next claim(Result cause);
   void note_repeat(const Read& read);
   Claim claim_for_next_try();
+  bool was_behind_at(const Key& culprit) const;
+  std::optional<Key> busy_counter() const;
   bool is_by_forecast(const Key& culprit) const;
   bool blame_lock(const Result& cause);
   std::vector<ClaimedLock> locks_to_claim();

@@ -168,6 +168,7 @@ void Session::on_opened(Instant now, const wire::Opened& opened) {
   } else if (opened.status == Status::ok) {
     phase_ = Phase::open;
     credentials_.id = opened.session;
+    core_.busy_counters_.replace(opened.busy.value);
     cluster_ = core_.cluster_;
     lease_.on_opened();
     trail_.on_dated(opened.logged_at.value, lease_.open_sent(), now);
@@ -205,6 +206,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
   core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
+  core_.busy_counters_.replace(reply.busy.value);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   trail_.on_reply(std::get<Command>(call.work), reply.result, labels_.of(call.serial));
   if (status == Status::ok) trail_.on_logged(call.last_visit);

@@ -115,6 +115,7 @@ class Process {
     return is_limited() && session_->foresees_refusal(command);
   }
   Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
+  bool is_busy(const Key& counter) const { return session_->is_busy(counter); }
   uint32_t grain() const { return session_->grain(); }
   Duration quickest_trip() const { return session_->quickest_trip(); }
   Instant stamped_at() const { return session_->stamped_at(); }

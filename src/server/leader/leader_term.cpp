@@ -186,6 +186,11 @@ void LeaderTerm::on_preview(Preview&& preview) {
 }
 
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
+  const auto busy_counters = [&] {
+    return attachments_.attached(outgoing.attachment)
+               ? claims_.busy_counters().list(now, attachments_.rights(outgoing.attachment))
+               : wire::BusyCounters();
+  };
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     claims_.on_reply(*reply);
     resolver_.on_reply(*reply);
@@ -193,12 +198,17 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     reply->floor = std::min(history_.horizon(), proposer_.point_of(proposer_.last_applied()));
     reply->in_recalls = {gate_.take_recall_time(reply->session)};
     reply->grain.value = large_writes_.grain_for(reply->session);
+    reply->busy = {busy_counters()};
+    if (reply->result.status == Status::conflict)
+      claims_.busy_counters().on_refused(now, reply->result.key, reply->busy.value);
     if (!reply->result.ok()) claims_.on_failed(uncommitted_.on_failed(*reply));
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
     if (escrow_.on_reply(*reply))
       return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
+  } else if (auto* opened = std::get_if<wire::Opened>(&outgoing.message)) {
+    opened->busy = {busy_counters()};
   } else if (const auto* pong = std::get_if<wire::Pong>(&outgoing.message); pong != nullptr && pong->tag) {
     return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
   }

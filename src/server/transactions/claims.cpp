@@ -80,6 +80,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
     entry.reads.push_back(node);
     entry.soft.push_back(node);
+    busy_.on_claimed(last_poll_, forecast.key.bytes, overlaps_.is_named(node));
     on_forecast_(node, true);
     overlaps_.on_named(node, true);
   }

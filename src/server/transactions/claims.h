@@ -11,6 +11,7 @@
 #include "server/admin/counters.h"
 #include "server/leader/attachments.h"
 #include "server/options.h"
+#include "server/transactions/busy_counters.h"
 #include "server/transactions/lock_probes.h"
 #include "server/transactions/overlaps.h"
 #include "server/transactions/slack.h"
@@ -76,6 +77,7 @@ class Claims {
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
   bool is_holder(SessionId session) const;
+  BusyCounters& busy_counters() { return busy_; }
 
   // If so, take_woken() will name the session, which must then ask again, or call on_request_gone(). Until
   // then no claim that could hold it back is granted, but for those that came before a lock call.
@@ -205,6 +207,7 @@ class Claims {
   uint64_t last_order_ = 0;
   Instant last_poll_;
   Slack slack_;
+  BusyCounters busy_;
   absl::node_hash_map<Ticket, Entry> entries_;  // Nothing may depend on its order.
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;

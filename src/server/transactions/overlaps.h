@@ -26,6 +26,7 @@ class Overlaps {
 
   // Each counts claims that forecast the node: all, and those that wait in the line.
   void on_named(const Span& node, bool comes);
+  bool is_named(const Span& node) const { return nodes_.contains(node.begin); }
   void on_waiting(const Span& node, bool comes);
   // For one more such claim. Doom narrows a chain, so that less work is wasted.
   bool has_room(const Span& node, size_t most_waiting) const;

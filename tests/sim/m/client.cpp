@@ -131,6 +131,7 @@ client::Progress Session::progress() const { return engine().core.progress(); }
 void Session::set_following(bool follows) { engine().core.set_following(follows); }
 void Session::ask_for_news(const client::Floor& floor) { engine().core.ask_for_news(floor); }
 Duration Session::in_recalls() const { return engine().core.in_recalls(); }
+bool Session::is_busy(const Key& counter) const { return engine().core.busy_counters().has(counter); }
 uint32_t Session::grain() const { return engine().core.grain(); }
 Duration Session::quickest_trip() const { return engine().core.quickest_trip(); }
 Instant Session::stamped_at() const { return engine().core.stamped_at(); }

@@ -57,6 +57,7 @@ class Session {
   Instant stamped_at() const;
   Duration in_recalls() const;
   uint32_t grain() const;
+  bool is_busy(const Key& counter) const;
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
   bool foresees_refusal(const Read& read) const;

@@ -121,6 +121,7 @@ TEST_P(Hospital, TheThirtyActionsWaitNoMoreOftenThanToday) {
     EXPECT_LE(telling.waits_in_all, 42) << "seed " << seed;
     sum += telling.waits_in_all;
   }
+  RecordProperty("mean", fmt::format("{}", sum / kSeeds));
   EXPECT_LE(sum / kSeeds, 40);
 }
 

@@ -26,6 +26,7 @@ class LargeSite : public RunStory {
     Duration p99{};
     double tries = 0;
     double awaited = 0;
+    double commits = 0;  // Refused ones too.
   };
 
   void SetUp() override {
@@ -74,11 +75,12 @@ class LargeSite : public RunStory {
     std::ranges::sort(waits_);
     const auto saves = static_cast<double>(waits_.size());
     const Figures figures{waits_.at(waits_.size() / 2), waits_.at(waits_.size() * 99 / 100),
-                          1 + counts_.rewinds / saves, counts_.awaited / saves};
+                          1 + counts_.rewinds / saves, counts_.awaited / saves, counts_.commits / saves};
     const std::string text = fmt::format(
-        "{} saves: p50 {} ms, p99 {} ms; {:.2f} tries, {:.2f} slow reads, {:.2f} awaited; {} tasks ran",
-        saves, figures.median / 1ms, figures.p99 / 1ms, figures.tries, counts_.slow_reads / saves,
-        figures.awaited, tasks_);
+        "{} saves: p50 {} ms, p99 {} ms; {:.2f} tries, {:.2f} commits, {:.2f} slow reads, {:.2f} awaited; {} "
+        "tasks ran",
+        saves, figures.median / 1ms, figures.p99 / 1ms, figures.tries, figures.commits,
+        counts_.slow_reads / saves, figures.awaited, tasks_);
     RecordProperty("saves", text);
     return figures;
   }
@@ -173,6 +175,7 @@ TEST_P(LargeSite, CarriesItsPeakThoughOneSaveInFiftyStalls) {
   EXPECT_LT(figures.median, 30ms);
   EXPECT_LT(figures.p99, 100ms);
   EXPECT_LT(figures.tries, 2.2);
+  EXPECT_LT(figures.commits, 1.4);
   EXPECT_LT(figures.awaited, 0.01);
 }
 

@@ -98,6 +98,7 @@ class Runs final : rewind::Owner, Speculation {
     bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
     Duration wall_clock() override { return gtm::wall_clock(); }
+    bool is_busy(const Key& counter) override { return process.is_busy(counter); }
     uint32_t grain() override { return process.grain(); }
     Duration quickest_trip() override { return process.quickest_trip(); }
     Duration computed() override { return processor_time() - runs.try_.computed_before; }
