@@ -232,7 +232,8 @@ struct Reads {
 
   // Not encoded: each server's Warden sets these.
   std::shared_ptr<const Rights> rights;
-  std::pair<uint64_t, uint64_t> came_by;  // Its connection and channel.
+  std::pair<uint64_t, uint64_t> came_by;     // Its connection and channel.
+  std::optional<std::vector<Span>> reaches;  // Nor is this: reaches_of_claim(), if that has been worked out.
 };
 inline bool is_for_lock(const Reads& reads) { return reads.fill && reads.for_lock; }
 

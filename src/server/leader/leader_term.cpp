@@ -176,13 +176,12 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   }
   uncommitted_.forget_applied();
   lock_probes_.on_applied(proposer_.last_applied());
-  claims_.on_news_of_locks();
+  claims_.on_applied();
 }
 
 void LeaderTerm::on_preview(Preview&& preview) {
   if (!preview.probe) return escrow_.on_preview(std::move(preview));
-  lock_probes_.on_probed(*std::move(preview.probe));
-  claims_.on_news_of_locks();
+  claims_.on_probed(*std::move(preview.probe));
 }
 
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {

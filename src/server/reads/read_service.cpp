@@ -41,9 +41,9 @@ void ReadService::on_turn(Claims::Turn&& turn) {
   };
   std::vector<Span> changing;
   std::vector<uint32_t> positions;
-  const std::vector<Read> questions = ReadList::unpack(claim.questions, kMaxClaimedReads);
-  for (uint32_t position = 0; position < questions.size(); ++position) {
-    Span reach = reach_of(questions[position]);
+  std::vector<Span>& reaches = job->reads.reaches.value();
+  for (uint32_t position = 0; position < reaches.size(); ++position) {
+    Span& reach = reaches[position];
     const bool is_foreseen = std::ranges::any_of(
         job->uncommitted, [&](const Update& update) { return reach.contains(key_of(update).bytes); });
     const bool is_changing = is_being_written(reach);

@@ -12,10 +12,10 @@
 #include "server/leader/attachments.h"
 #include "server/options.h"
 #include "server/transactions/busy_counters.h"
+#include "server/transactions/claimed_spans.h"
 #include "server/transactions/lock_probes.h"
 #include "server/transactions/overlaps.h"
 #include "server/transactions/slack.h"
-#include "tree/span_index.h"
 
 namespace larch::server {
 
@@ -29,6 +29,8 @@ namespace larch::server {
 //
 // A look at one claim visits all that it overlaps. So a crowd waits in a lobby, where no look sees it, and
 // joins the line by its tickets.
+//
+// claims.cpp has their coming and going, claims_line.cpp who is next, and claims_turns.cpp a turn's life.
 class Claims {
  public:
   // A Reads whose one read is the Claim.
@@ -53,7 +55,7 @@ class Claims {
         options_(options),
         counters_(counters) {}
 
-  static bool is_for(const wire::Reads& reads);  // Whether the first of them is a valid Claim.
+  static bool is_for(wire::Reads& reads);  // Whether the first of them is a valid Claim.
   // From a holder and with no `hold`, it adds to the present turn, unless the answer `is_early` because
   // another turn has some of that.
   // Otherwise it replaces the session's last. Any further reads are left for the client to send again.
@@ -73,7 +75,8 @@ class Claims {
   void on_answered(SessionId session, const std::optional<std::vector<Update>>& foreseen);
   void on_read(Instant now, SessionId session);  // A holder whose cache is cold needs longer.
   void keep_turn(Instant now, SessionId session, Duration hold);  // As wire::KeepTurn.
-  void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
+  void on_applied();                                              // Any lock may have changed hands.
+  void on_probed(LockProbe&& probe);
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
   bool is_holder(SessionId session) const;
@@ -110,11 +113,10 @@ class Claims {
   struct Entry {
     bool is_claim() const { return stage < Stage::write; }
 
+    Ticket ticket;
     SessionId session;
     Stage stage = Stage::waiting;
-    std::vector<Span> reads;
-    std::vector<Span> writes;
-    std::vector<Span> soft;  // Further writes of one that flows: its forecast nodes, and brief locks.
+    ClaimedSpans spans;
     size_t bytes = 0;
     std::optional<Door> door;  // Of the lobby in which it waits.
     bool is_in_line = false;
@@ -153,44 +155,46 @@ class Claims {
 
   static constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
 
+  static const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.reads.front()); }
   static Span span_of_lock(const Key& name) {
     return Span::subtree({'\1' + name.bytes});
   }  // Before every node.
-  void add(Ticket ticket, Entry&& entry, std::optional<Door> door = {});
-  void wait_at(std::optional<Door> door, Ticket ticket, Entry& entry);  // Without one, in the line.
-  void join_line(Ticket ticket, Entry& entry);
-  void step_out(Ticket ticket, Entry& entry);  // Of the line or a lobby.
-  std::optional<Span> full_line_in(const SpanIndex<Ticket>& index, const Span& span, Ticket ticket) const;
-  std::optional<Door> door_for(Ticket ticket, const Entry& entry) const;
+  static Entry entry_for(Ticket ticket, Turn&& turn);
+  void add(Entry&& entry, std::optional<Door> door = {});
+  void change_spans(Entry& entry, ClaimedSpans spans);
+  void wait_at(std::optional<Door> door, Entry& entry);  // Without one, in the line.
+  void join_line(Entry& entry);
+  void step_out(Entry& entry);  // Of the line or a lobby.
+  std::optional<Span> full_line_in(const Span& span, Use use, Ticket ticket) const;
+  std::optional<Door> door_for(const Entry& entry) const;
   std::optional<Door> full_chain_of(const Entry& entry, size_t most_waiting) const;
   void admit_from_lobbies(Instant now, std::vector<Turn>& turns);
-  template <class Visit>
-  void for_rivals(const std::vector<Span>& reads, const std::vector<Span>& writes, const Visit& visit) const;
   void look_at(Instant now, Ticket ticket, std::vector<Turn>& turns);
   void press(Instant now, Ticket ticket);
   bool is_out_of_time(Instant now, Entry& entry);
   void remove_doomed(const std::vector<SessionId>& sessions);
-  void grow(Ticket ticket, Turn turn);
+  void grow(Entry& entry, Turn turn);
   void on_long_turn(Entry& entry);
-  void hold(Ticket ticket, Entry& entry);
+  void hold(Entry& entry);
   void remove(Ticket ticket);
   std::vector<Ticket> tickets() const;  // In order.
-  void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
+  void set_deadline(Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
-  bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
-  Ticket obstacle_of(Ticket ticket, const Entry& entry) const;
+  bool is_in_way_of(const Entry& other, Ticket ticket, SessionId session,
+                    const std::vector<Span>& spans) const;
+  Ticket obstacle_of(const Entry& entry) const;
   bool is_far_from_turn(const Entry& entry) const;
-  Turn begin_turn(Instant now, Ticket ticket, Entry& entry);
+  Turn begin_turn(Instant now, Entry& entry);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage, const std::vector<Span>& spans,
                              bool has_timed_out) const;
   Ticket obstacle_of_merge(SessionId session, const Command& command, const std::vector<Span>& spans) const;
   std::vector<Span> merges_in(const std::vector<Span>& spans) const;
   Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
   Ticket later_reader_of(SessionId session, const std::vector<Span>& writes);
-  void await_locks(Ticket ticket, Entry& entry, const LockProbes::Finding& finding);
+  void await_locks(Entry& entry, const LockProbes::Finding& finding);
   void turn_away(SessionId session, std::vector<Key> taken, bool is_crowded, std::vector<Turn>& answers);
   void await_holder(Entry& entry, SessionId holder);
-  void adopt_held_writes(Ticket ticket, Entry& entry);
+  void adopt_held_writes(Entry& entry);
   void call_the_roll(Instant now);
   void on_answer_to_roll(Instant now);
   void answer(const Turn& turn, Status status);
@@ -214,10 +218,7 @@ class Claims {
   absl::flat_hash_map<SessionId, Ticket> held_requests_;
   // Sessions for whose locks claims wait, and how many. They pass all that is waiting.
   absl::flat_hash_map<SessionId, size_t> awaited_holders_;
-  SpanIndex<Ticket> reads_;    // Of those that don't flow.
-  SpanIndex<Ticket> flowing_;  // The reads of those that do.
-  SpanIndex<Ticket> writes_;
-  SpanIndex<Ticket> held_;  // The reads of holders.
+  UseIndex<Entry> line_;
   std::set<std::pair<Instant, Ticket>> deadlines_;
   std::set<Ticket> unsettled_;  // Claims that may be grantable.
   std::set<Ticket> awaiting_locks_;

@@ -18,13 +18,11 @@ constexpr Duration kStraggler = 250ms;  // After the answer before.
 
 // What a full line of earlier claims have in common, if it overlaps that span. Later ones don't count, or a
 // crowd that comes in by another door could keep this one shut for ever.
-std::optional<Span> Claims::full_line_in(const SpanIndex<Ticket>& index, const Span& span,
-                                         Ticket ticket) const {
+std::optional<Span> Claims::full_line_in(const Span& span, Use use, Ticket ticket) const {
   Span common;
   size_t waiting = 0;
-  index.for_overlapping(span, [&](const Span& theirs, Ticket other) {
-    if (waiting == options_.longest_line || other >= ticket || entries_.at(other).stage != Stage::waiting)
-      return;
+  line_.for_users(span, use, [&](const Entry& other, const Span& theirs) {
+    if (waiting == options_.longest_line || other.ticket >= ticket || other.stage != Stage::waiting) return;
     if (theirs.begin >= common.end) waiting = 0;  // They come in the order of their beginnings.
     if (waiting++ == 0 || theirs.end < common.end) common.end = theirs.end;
     common.begin = theirs.begin;
@@ -44,14 +42,15 @@ std::optional<Claims::Door> Claims::full_chain_of(const Entry& entry, size_t mos
   return std::nullopt;
 }
 
-std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) const {
+std::optional<Claims::Door> Claims::door_for(const Entry& entry) const {
   if (std::optional<Door> door = full_chain_of(entry, options_.longest_line)) return door;
   if (claims_.size() <= options_.longest_line) return std::nullopt;
   std::optional<Span> full;
-  for (auto read = entry.reads.begin(); !full && read != entry.reads.end(); ++read)
-    full = full_line_in(writes_, *read, ticket);
-  for (auto write = entry.writes.begin(); !full && write != entry.writes.end(); ++write)
-    full = full_line_in(reads_, *write, ticket);
+  const auto& [reads, writes, soft] = entry.spans;
+  for (auto read = reads.begin(); !full && read != reads.end(); ++read)
+    full = full_line_in(*read, kWrite, entry.ticket);
+  for (auto write = writes.begin(); !full && write != writes.end(); ++write)
+    full = full_line_in(*write, kLoneRead, entry.ticket);
   if (!full) return std::nullopt;
   for (const auto& [door, tickets] : lobbies_) {
     if (door.first < full->end && full->begin < door.second) return door;
@@ -66,9 +65,9 @@ void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
       const Ticket first = *tickets.begin();
       Entry& entry = entries_.at(first);
       LARCH_CHECK(entry.stage == Stage::waiting && entry.door == door && !entry.is_in_line);
-      std::optional<Door> next = door_for(first, entry);
+      std::optional<Door> next = door_for(entry);
       if (next == door) break;
-      wait_at(std::move(next), first, entry);
+      wait_at(std::move(next), entry);
       if (unsettled_.erase(first) > 0) look_at(now, first, turns);
       LARCH_CHECK(!tickets.contains(first));  // Or this would never end.
     }
@@ -89,10 +88,10 @@ void Claims::call_the_roll(Instant now) {
   for (const Ticket ticket : tickets()) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
-    step_out(ticket, entry);
+    step_out(entry);
     entry.stage = Stage::absent;
     wake_behind(entry);
-    set_deadline(ticket, entry, now + kLongestAbsence);
+    set_deadline(entry, now + kLongestAbsence);
     answer(entry.turn, Status::retry);
   }
 }

@@ -1,4 +1,5 @@
-// Which writes and lock calls wait for claims.
+// Which requests wait for claims. A write waits only for a turn that has begun. A lock call also waits
+// behind earlier claims while turns use its names, but never fails for that.
 #include <algorithm>
 #include <iterator>
 
@@ -42,7 +43,7 @@ std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Comman
     std::ranges::transform(lock.names, std::back_inserter(spans), span_of_lock);
   });
   for (const Ticket turn : long_turns_) {
-    const auto is_held = [&](const Span& span) { return overlaps_any(entries_.at(turn).reads, span); };
+    const auto is_held = [&](const Span& span) { return overlaps_any(entries_.at(turn).spans.reads, span); };
     if (std::ranges::any_of(spans, is_held)) return first;
   }
   return std::nullopt;
@@ -108,13 +109,14 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
     ++counters_.writes_behind_claims;
     held_requests_[session] = ++last_ticket_;
     // Its own claim keeps such a commit's place.
-    add(ticket, {.session = session,
-                 .stage = stage,
-                 .writes = flows ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite),
-                 .end_of_turn = timeout < kAsGoodAsEver ? now + timeout : kNever});
+    add({.ticket = ticket,
+         .session = session,
+         .stage = stage,
+         .spans = {.writes = flows ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite)},
+         .end_of_turn = timeout < kAsGoodAsEver ? now + timeout : kNever});
   }
   if (Entry& entry = entries_.at(ticket); stage == Stage::call)
-    set_deadline(ticket, entry, std::min(entry.end_of_turn, now + kNextLookOfCall));
+    set_deadline(entry, std::min(entry.end_of_turn, now + kNextLookOfCall));
   return true;
 }
 
@@ -126,12 +128,11 @@ Claims::Ticket Claims::later_reader_of(SessionId session, const std::vector<Span
   if (own.yields_to == 0) own.yields_to = last_order_;
   Ticket found;
   for (const Span& write : writes) {
-    if (is_within_one(own.soft, write)) continue;  // Its readers rest on this turn.
-    held_.for_overlapping(write, [&](const Span& /*span*/, Ticket other) {
-      const Entry& its = entries_.at(other);
-      if (its.flows && its.order > own.order && its.order <= own.yields_to && !its.commit &&
+    if (is_within_one(own.spans.soft, write)) continue;  // Its readers rest on this turn.
+    line_.for_users(write, kFlowingRead, [&](const Entry& its, const Span& /*span*/) {
+      if (its.stage == Stage::holding && its.order > own.order && its.order <= own.yields_to && !its.commit &&
           overlaps_.still_ahead_of(its.session).empty() && !held_requests_.contains(its.session))
-        found = std::max(found, other);
+        found = std::max(found, its.ticket);
     });
   }
   return found;
@@ -143,26 +144,27 @@ Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Sta
   const uint64_t own = is_holder(session) ? entries_.at(claims_.at(session)).order : UINT64_MAX;
   Ticket latest;
   bool is_in_use = false;
-  const auto consider = [&](const Span& /*span*/, Ticket other) {
+  const auto consider = [&](const Entry& its, const Span& /*span*/) {
+    const Ticket other = its.ticket;
+    if (its.order >= own ||
+        (its.stage != Stage::holding && (stage != Stage::call || its.stage == Stage::paused)))
+      return;
     if (other <= latest && is_in_use) return;
     if (has_timed_out && long_turns_.contains(other)) return;
-    const Entry& its = entries_.at(other);
-    if (its.order >= own || its.stage == Stage::paused || !is_in_way_of(other, ticket, session, spans))
-      return;
+    if (!is_in_way_of(its, ticket, session, spans)) return;
     latest = std::max(latest, other);
     is_in_use = is_in_use || its.stage == Stage::holding || awaiting_locks_.contains(other) ||
                 unsettled_.contains(other);
   };
-  (stage == Stage::call ? reads_ : held_).for_overlapping(spans, consider);
-  if (stage == Stage::call) flowing_.for_overlapping(spans, consider);
+  line_.for_users(spans, kRead, consider);
   // Claims that queue for something else must not keep a free lock idle.
   return !latest || is_in_use ? latest : last_call_before(ticket, spans);
 }
 
 Claims::Ticket Claims::last_call_before(Ticket ticket, const std::vector<Span>& spans) const {
   Ticket latest;
-  writes_.for_overlapping(spans, [&](const Span& /*span*/, Ticket other) {
-    if (other > latest && other < ticket && entries_.at(other).stage == Stage::call) latest = other;
+  line_.for_users(spans, kWrite, [&](const Entry& other, const Span& /*span*/) {
+    if (other.ticket > latest && other.ticket < ticket && other.stage == Stage::call) latest = other.ticket;
   });
   return latest;
 }
@@ -176,7 +178,7 @@ void Claims::hurry(SessionId session) {
   if (held == held_requests_.end()) return;
   Entry& entry = entries_.at(held->second);
   if (std::exchange(entry.stage, Stage::write) == Stage::write) return;
-  set_deadline(held->second, entry, kNever);
+  set_deadline(entry, kNever);
   woken_.push_back(session);
 }
 

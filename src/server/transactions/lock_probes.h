@@ -35,6 +35,7 @@ class LockProbes {
   // All who give up on a holder would queue for the lock, and each then hold it for trips. So only one *head*
   // at a time does, and the other runs spend their timeouts here.
   Finding look(Instant now, SessionId session);
+  bool is_unanswered(SessionId session) const { return watches_.at(session).unanswered != 0; }
   bool may_be_freed(SessionId session) { return history_.may_be_freed(session, watches_.at(session).names); }
 
  private:

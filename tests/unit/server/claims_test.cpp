@@ -199,7 +199,7 @@ TEST_F(ClaimsTest, ACrowdOfRunsHearsAtOnceOfALongHeldLockAndItsHolderIsNext) {
   }
   for (LockProbe& probe : asked) {
     probe.taken = {{.holder = holder, .held_for = probe.session.value == 1 ? 200ms : 1s}};
-    probes.on_probed(std::move(probe));
+    claims.on_probed(std::move(probe));
   }
   ASSERT_EQ(granted(), std::vector{SessionId{1}});
   claims.end({1});
