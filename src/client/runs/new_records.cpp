@@ -49,11 +49,14 @@ void NewRecords::remember(std::string_view key, std::string_view text, const Pro
   source.place_in_run = ++reads_in_run_;
 }
 
+// An earlier try may have found an older value. A forecast from that would doom the turns behind it.
 std::optional<std::string_view> NewRecords::stored_in(const Key& key) const {
+  const Source* latest = nullptr;
   for (const Source& source : sources_) {
-    if (source.is_stored && source.key == key.bytes) return source.text;
+    if (!source.is_stored || source.key != key.bytes) continue;
+    if (latest == nullptr || source.place_in_run > latest->place_in_run) latest = &source;
   }
-  return std::nullopt;
+  return latest != nullptr ? std::optional<std::string_view>(latest->text) : std::nullopt;
 }
 
 void NewRecords::on_answer(const Read& read, const Result& answer) {
