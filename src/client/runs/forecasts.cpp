@@ -17,6 +17,22 @@ void Forecasts::on_set(const Set& set, std::optional<std::string_view> stored) {
     if (auto forecast = Forecast::between(set.key, *stored, set.value))
       changes_.push_back({set.key, std::string(*stored), std::move(forecast)});
   }
+  if (drawn_.size() < kMaxClaimedLocks && std::ranges::count(changes_, set.key, &Change::key) > 0)
+    drawn_.push_back(set);
+}
+
+void Forecasts::start_over() {
+  changes_.clear();
+  drawn_.clear();
+}
+
+bool Forecasts::has_drawn(const Key& record) const {
+  return record.depth() > 0 && std::ranges::any_of(drawn_, [&](const Set& counter) {
+           const bool is_beside =
+               counter.key.bytes == record.parent_bytes() ||
+               (counter.key.depth() > 0 && counter.key.parent_bytes() == record.parent_bytes());
+           return is_beside && counter.key != record && counter.value == record.last_subscript();
+         });
 }
 
 std::vector<Forecast> Forecasts::end_try(bool had_turn) {

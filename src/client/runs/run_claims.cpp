@@ -52,7 +52,9 @@ std::vector<ClaimedLock> Run::State::locks_to_claim() {
       std::min(hopes ? now.shortest_timeout : now.first_timeout, Duration(1h)) - (source.now() - tries.began);
   for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (locks.size() == kMaxClaimedLocks || busy_locks.is_awaited(lock.name)) break;
-    if (!busy_locks.is_busy(lock.name) && guessing.new_records().has_new_number(lock.name.bytes)) continue;
+    const bool is_new =
+        guessing.new_records().has_new_number(lock.name.bytes) || forecasts.has_drawn(lock.name);
+    if (is_new && !busy_locks.is_busy(lock.name)) continue;
     // Or one awaited holder would make the whole line await it, and each of those the next.
     const bool is_brief = !now.locks.keeps(lock.name);
     if (is_brief && lock.waits) tries.brief_waits.push_back(lock.name);
