@@ -30,6 +30,7 @@ struct Counters {
   uint64_t fetches_with_locks = 0;
   uint64_t fetches_ahead = 0;
   uint64_t records_followed = 0;
+  uint64_t fetches_foretold = 0;
   uint64_t ranges_brought = 0;
   uint64_t wakings_ahead = 0;
   uint64_t revalidations = 0;
@@ -82,6 +83,8 @@ inline constexpr std::array kTotals = {
     Metric{"fetches_ahead", &Counters::fetches_ahead, "Records asked for before a session read them."},
     Metric{"records_followed", &Counters::records_followed,
            "Records that came because a pointer led to them."},
+    Metric{"fetches_foretold", &Counters::fetches_foretold,
+           "Ranges asked for because the same action needed them on other machines."},
     Metric{"wakings_ahead", &Counters::wakings_ahead, "Times that a client was told that its reply is near."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},

@@ -179,6 +179,9 @@ Instant Subscriber::poll(Instant now) {
   }
   if (!is_open() && source && now >= subscribe_at_) subscribe(source);
   if (is_open() && wishes_.size() < kMostWishes) send_wish();
+  for (wire::Reads& errand : cache_.take_errands()) {
+    if (is_open()) send(std::move(errand));
+  }
   const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || !reading_.empty());
   owed_since_ = is_owed ? std::min(owed_since_, now) : kNever;
 

@@ -22,6 +22,7 @@ enum class Bug {
   stale_cache_lease,
   bring_what_is_written,
   pursue_past_rights,
+  foretell_past_rights,
   fresh_is_committed,
   fresh_when_deposed,
   fresh_by_follower,

@@ -95,4 +95,16 @@ void Rule::follow(const Key& record, const SortedNodes& nodes,
   });
 }
 
+bool Itinerary::is_sound() const {
+  constexpr size_t kMostBytes = 6 << 10;
+  size_t bytes = 0;
+  std::string_view reached;
+  for (const Stop& stop : stops) {
+    if (stop.span.enclosing(0).empty() || stop.span.empty() || stop.span.begin < reached) return false;
+    reached = stop.span.end;
+    bytes += stop.span.begin.size() + reached.size();
+  }
+  return bytes <= kMostBytes && std::max(missed.size(), stops.size()) <= kMaxStops;
+}
+
 }  // namespace larch::fill

@@ -78,16 +78,35 @@ struct Lead {
 
 inline constexpr size_t kMaxRules = 48;     // In a Pursuit.
 inline constexpr size_t kMaxRecords = 256;  // In a Fill.
+inline constexpr size_t kMaxStops = 96;
 
-// FillRequest::pursuit. The server keeps none of it.
+// A range that an action has needed.
+struct Stop {
+  Span span;
+  uint32_t bytes = 0;  // Of its nodes, then.
+  bool is_wide = false;
+  uint32_t file_depth = 0;  // As in a FillRequest.
+  LARCH_FIELDS(span, bytes, is_wide, file_depth)
+};
+// What one action was the first on its machine to read.
+struct Itinerary {
+  std::vector<Key> missed;  // The records that it waited for.
+  std::vector<Stop> stops;  // In the order of their keys.
+  LARCH_FIELDS(missed, stops)
+
+  bool is_sound() const;  // And small enough to keep.
+};
+
+// FillRequest::pursuit. The server keeps only the itinerary.
 struct Pursuit {
   Key root;  // The record that was missed, if any. One that the answer lands in takes its place.
   uint64_t step = 0;
   std::vector<Lead> leads;  // Records that the agent's own nodes name.
   std::vector<Rule> rules;
   uint32_t most_records = 0;
-  uint32_t budget = 0;  // Bytes of nodes.
-  LARCH_OPEN_FIELDS(root, step, leads, rules, most_records, budget)
+  uint32_t budget = 0;                 // Bytes of nodes.
+  std::optional<Itinerary> itinerary;  // Of the session's last action.
+  LARCH_OPEN_FIELDS(root, step, leads, rules, most_records, budget, itinerary)
 };
 
 // Fill::findings.
@@ -101,7 +120,8 @@ struct Findings {
   std::vector<Record> records;  // As in the Fill.
   std::string packed;           // All their nodes, by pack().
   bool is_cut = false;          // By the budget.
-  LARCH_OPEN_FIELDS(records, packed, is_cut)
+  std::vector<Stop> stops;  // What other actions that missed the root have needed. The agent may fetch them.
+  LARCH_OPEN_FIELDS(records, packed, is_cut, stops)
 };
 
 }  // namespace larch::fill

@@ -120,7 +120,7 @@ LEFT_TO_THE_SIMULATOR += ["heed_one_agent", "forget_slow_leaders"]
 # This one only makes people wait, and the rig sets no limit that tight.
 LEFT_TO_THE_SIMULATOR += ["let_jobs_rush"]
 # The rig's records hold no pointers.
-LEFT_TO_THE_SIMULATOR += ["bring_what_is_written", "pursue_past_rights"]
+LEFT_TO_THE_SIMULATOR += ["bring_what_is_written", "pursue_past_rights", "foretell_past_rights"]
 # Each needs servers to be lost, and to return, in one exact order.
 LEFT_TO_THE_SIMULATOR += ["list_deposits_from_behind", "keep_overtaken_list", "restart_without_standby",
                           "elect_while_votes_change", "elect_beside_an_empty_disk"]

@@ -112,6 +112,7 @@ STORIES = {
     "resume_past_rights": ("NorAreThoseThatItMayNoLongerRead", "without the right"),
     "serve_out_of_touch": ("AFollowerThatIsCutOffServesNoOldRights", "without the right"),
     "bring_what_is_written": ("NoRecordIsBroughtPastAWrite", "stale or wrong read"),
+    "foretell_past_rights": ("NoneTellsOfRangesBeyondTheRights", "a hidden range was foretold"),
     "pursue_past_rights": ("NoneIsBroughtFromBeyondTheRights", "a hidden record was brought"),
     "arbiter_drops_early": ("AVoterGetsWhatOnlyTheArbiterHas", "the other site did not take over"),
     "vouch_while_votes_change": ("NobodyVouchesAloneWhileAVoteIsGivenBack", "two elected without the writes"),

@@ -54,8 +54,7 @@ Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest
   for (const Read& read : reads.reads) {
     if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
     const size_t copied = served.copies.size();
-    std::optional<Result> result =
-        answer(now, reads.session.id, read, is_usable, largest_copy, served.copies);
+    std::optional<Result> result = answer(now, reads.session, read, is_usable, largest_copy, served.copies);
     if (!result) break;
     bytes += result->nodes.packed.size() + (result->value ? result->value->size() : 0);
     served.results.push_back(std::move(*result));
@@ -66,8 +65,9 @@ Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest
   return served;
 }
 
-std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, bool is_usable,
-                                    size_t largest_copy, std::vector<wire::Copy>& copies) {
+std::optional<Result> Cache::answer(Instant now, const wire::Credentials& reader, const Read& read,
+                                    bool is_usable, size_t largest_copy, std::vector<wire::Copy>& copies) {
+  const SessionId session = reader.id;
   absl::InlinedVector<Holdings::Entry*, 2> used;
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = holdings_.ranges().find(position);
@@ -106,6 +106,8 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
       step = entry->origin->step;
       guide_.on_first_read(session, *entry);
       if (step == 0) policy_.on_followed(now, session, place);
+    } else if (!entry->was_read) {
+      fetcher_.on_first_read(now, reader, {entry->range->span().begin});
     }
     on_hit(now, *entry, streak, largest_copy, copies);
   }
@@ -190,6 +192,7 @@ void Cache::on_request(Instant now, const wire::Request& request) {
 }
 
 std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
+  if (std::holds_alternative<Commit>(request.command)) fetcher_.on_end_of_action(request.session);
   const auto* lock = std::get_if<Lock>(&request.command);
   if (const auto* run = std::get_if<Commit>(&request.command);
       run != nullptr && run->updates.empty() && !run->locks.empty())

@@ -42,6 +42,7 @@ class Cache {
   std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session) {
     return fetcher_.fetch_ahead(now, session);
   }
+  std::vector<wire::Reads> take_errands() { return fetcher_.take_errands(); }
   // Takes the Fill out, if there is one. Returns the grant that was kept for it.
   std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {
     return fetcher_.on_answers(now, answers);
@@ -89,7 +90,7 @@ class Cache {
     std::vector<Span> spans;
   };
 
-  std::optional<Result> answer(Instant now, SessionId session, const Read& read, bool is_usable,
+  std::optional<Result> answer(Instant now, const wire::Credentials& reader, const Read& read, bool is_usable,
                                size_t largest_copy, std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);

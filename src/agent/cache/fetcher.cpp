@@ -25,6 +25,7 @@ constexpr Duration kShortestLeaseBesideRuns = 60s;
 constexpr int kRefillsPerShortLease = kMostUnreadRefills / 2;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
+constexpr size_t kMostGaps = 16;  // In a stop.
 
 Span subtree_at(const Key& key, size_t depth) {
   return Span::subtree({std::string(ancestor_or_self(key.bytes, depth))});
@@ -71,6 +72,10 @@ const Key& subject_of(const Read& read) {
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place, .asked_at = now};
   const Key record{std::string(ancestor_of(subject_of(reads.reads.front()).bytes, missed.place.depth + 1))};
+  if (holdings_.follows()) {
+    if (travels_.has_paused(now, reads.session.id)) on_end_of_action(reads.session);
+    travels_.on_miss(now, reads.session.id, fetch.miss.position(), record);
+  }
   if (!can_fetch(fetch.miss.position())) return;
   const bool is_in_record = !record.empty() && fetch.miss.position().within(Span::subtree(record));
   fill::Pursuit pursuit =
@@ -86,12 +91,67 @@ void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
 void Fetcher::pursue(fill::Pursuit& pursuit, wire::Reads& reads) {
   pursuit.most_records = kMostRecordsForMiss;
   pursuit.budget = static_cast<uint32_t>(std::min(window_.size(), holdings_.largest_range()));
-  if (guide_.equip(pursuit)) reads.fill.value().pursuit = codec::encode(pursuit);
+  if (guide_.equip(pursuit) || holdings_.follows()) reads.fill.value().pursuit = codec::encode(pursuit);
+}
+
+void Fetcher::on_first_read(Instant now, const wire::Credentials& session, cache::Position position) {
+  if (!holdings_.follows()) return;
+  if (travels_.has_paused(now, session.id)) on_end_of_action(session);
+  travels_.on_first_read(now, session.id, position);
+}
+
+void Fetcher::on_end_of_action(const wire::Credentials& session) {
+  const fill::Pursuit report{.itinerary = travels_.finish(session.id)};
+  if (!report.itinerary) return;
+  LARCH_CHECK(holdings_.follows());
+  wire::Reads& reads =
+      errands_.emplace_back(own_reads(session, ++last_tag_, report.itinerary->missed.front()));
+  reads.fill = {.pursuit = codec::encode(report)};
+}
+
+// Each part of it that is neither held nor on its way. False if the window is full.
+bool Fetcher::fetch_stop(Instant now, const wire::Credentials& session, const fill::Stop& stop) {
+  policy_.on_file(stop.span.begin, stop.file_depth);
+  const FillPolicy::Place place = policy_.place_of(stop.span.begin);
+  if (policy_.is_in_debt(place.file)) return true;
+  std::vector<Span> taken{{stop.span.end, stop.span.end}};
+  size_t lacked = stop.bytes;
+  holdings_.ranges().for_overlapping(stop.span, [&](Holdings::Iterator held) {
+    if (!held->second.id) return;
+    taken.push_back(held->second.range->span());
+    lacked -= std::min(lacked, held->second.range->packed().size());
+  });
+  for (const Fetch& other : fetches_) {
+    if (other.will_fill_bounds() && other.bounds.overlaps(stop.span)) taken.push_back(other.bounds);
+  }
+  std::ranges::sort(taken, {}, &Span::begin);
+  std::vector<Span> gaps;
+  std::string_view reached = stop.span.begin;
+  for (const Span& next : taken) {
+    if (reached < next.begin) gaps.push_back({std::string(reached), next.begin});
+    reached = std::max<std::string_view>(reached, next.end);
+  }
+  if (gaps.empty() || gaps.size() > kMostGaps) return true;
+  const auto bytes = static_cast<size_t>(static_cast<double>(lacked) * packing_);
+  if (!window_.has_room(bytes) || fetches_.size() + gaps.size() > kMaxFetches / 2) return false;
+  for (Span& gap : gaps) {
+    Fetch fetch{.bounds = gap,
+                .miss = {std::move(gap.begin)},
+                .place = place,
+                .asked_at = now,
+                .bytes_ahead = kBytesPerRecord + bytes / gaps.size()};
+    follow({stop.is_wide, static_cast<uint32_t>(stop.bytes + kRoomToGrow)}, fetch);
+    window_.on_asked(fetch.bytes_ahead);
+    wire::Reads& reads = errands_.emplace_back(own_reads(session, ++last_tag_, Key{stop.span.begin}));
+    fetches_.push_back(ask(std::move(fetch), reads));
+    ++counters_.fetches_foretold;
+  }
+  return true;
 }
 
 bool Fetcher::awaits_record(cache::Position position) const {
   return std::ranges::any_of(
-      fetches_, [&](const Fetch& each) { return !each.plan.wide && position.within(each.bounds); });
+      fetches_, [&](const Fetch& each) { return each.will_fill_bounds() && position.within(each.bounds); });
 }
 
 bool Fetcher::can_fetch(cache::Position position) const {
@@ -260,6 +320,7 @@ void Fetcher::narrow(Fetch& fetch) {
 
 Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
   fetch.exchange = {reads.route, reads.session.id, reads.tag};
+  fetch.session = reads.session;
   reads.fill = {fetch.bounds,
                 fetch.miss.key,
                 fetch.miss.reverse,
@@ -298,7 +359,14 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     ++counters_.fills_declined;
     if (!fetch->stale) policy_.on_loss(fetch->place, 0);
   }
-  const size_t bytes = fill ? install_records(now, answers.session, *fill) : 0;
+  fill::Findings findings;
+  size_t bytes = 0;
+  if (fill && !fill->findings.empty()) {
+    findings = codec::decode<fill::Findings>(fill->findings);
+    bytes = install_records(now, answers.session, *fill, findings);
+  }
+  // A wide fill shows what the link can take.
+  if (fill && fetch->plan.wide && !fetch->stale) bytes += fill->packed.size();
   if (!fetch->leads.empty()) {
     for (const fill::Lead& lead : fetch->leads) guide_.on_their_way().erase(lead.record.bytes);
     window_.on_answered(now, fetch->bytes_ahead, fill ? took : Duration::max());
@@ -308,10 +376,17 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
       along->bytes_a_lead =
           std::clamp((along->bytes_a_lead + (fill ? std::min(bytes, most) : most) / fetch->leads.size()) / 2,
                      kBytesPerRecord, kLargestLead);
+  } else if (fetch->bytes_ahead > 0) {
+    window_.on_answered(now, fetch->bytes_ahead, took);
   } else if (bytes > 0 && fetch->asked_at) {
     window_.on_asked(bytes);
     window_.on_answered(now, bytes, took);
   }
+  std::ranges::stable_sort(findings.stops, {}, &fill::Stop::bytes);
+  if (!findings.stops.empty()) foretold_.clear();
+  for (fill::Stop& stop : findings.stops) foretold_.emplace_back(fetch->session, std::move(stop));
+  while (!foretold_.empty() && fetch_stop(now, foretold_.front().first, foretold_.front().second))
+    foretold_.pop_front();
   return std::move(fetch->grant);
 }
 
@@ -348,6 +423,10 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
     return;
   }
 
+  if (!revalidated && whole->packed().size() > kRoomToGrow)
+    packing_ =
+        (packing_ + static_cast<double>(fill.packed.size()) / static_cast<double>(whole->packed().size())) /
+        2;
   const bool overflowed = fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale;
   if (overflowed) policy_.on_overflow(fetch.place, fill.span);
   Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
@@ -371,10 +450,9 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
 }
 
 // Returns their bytes, or the window's size if it has cut them short.
-size_t Fetcher::install_records(Instant now, SessionId session, const wire::Fill& fill) {
-  if (fill.findings.empty()) return 0;
+size_t Fetcher::install_records(Instant now, SessionId session, const wire::Fill& fill,
+                                const fill::Findings& findings) {
   counters_.fill_bytes += fill.findings.size();
-  const auto findings = codec::decode<fill::Findings>(fill.findings);
   std::optional<Nodes> nodes = fill::unpack(findings.packed);
   if (!nodes || findings.records.size() != fill.records.size()) throw codec::Malformed("a fill's records");
   const auto all = cache::Range::make({}, *std::move(nodes));
@@ -473,6 +551,8 @@ void Fetcher::clear() {
   guide_.on_their_way().clear();
   window_ = {};
   holes_.clear();
+  foretold_.clear();
+  errands_.clear();
 }
 
 }  // namespace larch::agent

@@ -8,6 +8,7 @@
 
 #include "agent/cache/ahead_window.h"
 #include "agent/cache/guide.h"
+#include "agent/cache/travel_log.h"
 #include "agent/counters.h"
 #include "cache/lookup.h"
 
@@ -45,7 +46,12 @@ class Fetcher {
   // Fetches of the records that the session's walks come to next.
   std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session);
 
-  // Whether a fetch that is on its way is likely to bring that position. A wide one may stop short of it.
+  void on_first_read(Instant now, const wire::Credentials& session, cache::Position position);
+  void on_end_of_action(const wire::Credentials& session);
+  // Itineraries to report, and fetches of what a server has foretold from others'.
+  std::vector<wire::Reads> take_errands() { return std::exchange(errands_, {}); }
+
+  // Whether a fetch that is on its way is likely to bring that position.
   bool awaits_record(cache::Position position) const;
   bool busy() const { return !fetches_.empty() || !for_locks_.empty() || !ahead_.empty(); }
   void clear();
@@ -54,6 +60,7 @@ class Fetcher {
   using Exchange = std::tuple<wire::Route, SessionId, wire::ReadsId>;  // Names a Reads and its Answers.
   struct Fetch {
     Exchange exchange;
+    wire::Credentials session;
     Span bounds;
     cache::Miss miss;
     FillPolicy::Place place;
@@ -62,10 +69,11 @@ class Fetcher {
     int unread_refills = 0;
     std::optional<wire::Reply> grant;
     std::optional<Instant> asked_at;  // If the leader answers it at once.
-    // If it is along a walk.
-    size_t bytes_ahead = 0;  // Its share of the window.
+    size_t bytes_ahead = 0;           // Its share of the window, if it was foretold or is along a walk.
     uint32_t rule = 0;
     std::vector<fill::Lead> leads;
+
+    bool will_fill_bounds() const { return !plan.wide || bytes_ahead > 0; }  // Most likely.
   };
 
   bool can_fetch(cache::Position position) const;
@@ -81,7 +89,9 @@ class Fetcher {
   std::optional<Fetch> plan_refill(Instant now, const std::string& begin, Holdings::Iterator found);
   void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
-  size_t install_records(Instant now, SessionId session, const wire::Fill& fill);
+  size_t install_records(Instant now, SessionId session, const wire::Fill& fill,
+                         const fill::Findings& findings);
+  bool fetch_stop(Instant now, const wire::Credentials& session, const fill::Stop& stop);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;
@@ -95,6 +105,10 @@ class Fetcher {
   // Nor do these, which are along walks.
   absl::flat_hash_map<Exchange, Fetch> ahead_;
   AheadWindow window_;
+  TravelLog travels_{holdings_, policy_};
+  std::deque<std::pair<wire::Credentials, fill::Stop>> foretold_;  // Until the window has room.
+  double packing_ = 1;  // A wide fill's bytes on the link, for each of its nodes', of late.
+  std::vector<wire::Reads> errands_;
   std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
   wire::ReadsId last_tag_;
 };

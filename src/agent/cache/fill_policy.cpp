@@ -84,6 +84,11 @@ void FillPolicy::on_overflow(Place place, const Span& span) {
     account(hash_of(span.enclosing(depth)));
 }
 
+void FillPolicy::on_file(std::string_view key, size_t depth) {
+  for (size_t above = 1; above <= depth && !ancestor_of(key, above).empty(); ++above)
+    account(hash_of(ancestor_of(key, above)));
+}
+
 uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   Streak& run = streak(session, place);
   const uint64_t key_hash = hash_of(key.bytes);

@@ -42,6 +42,7 @@ class FillPolicy {
   Place place_of(std::string_view key) const;
   // A record's fill ran out of budget within this span, so whatever encloses the span is a file.
   void on_overflow(Place place, const Span& span);
+  void on_file(std::string_view key, size_t depth);  // Another agent has found one, above that key.
 
   // Returns how many different keys of this record the session has now read in a row.
   uint32_t on_read(SessionId session, Place place, const Key& key);

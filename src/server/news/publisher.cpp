@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "server/reads/itineraries.h"
 #include "server/rights/reading.h"
 
 namespace larch::server {
@@ -26,7 +27,8 @@ bool needs_leader(const Read& read) {
 
 }  // namespace
 
-Publisher::Publisher(const Parts& parts, const Resumed& resumed) : parts_(parts), back_issues_(0, {}, {}) {
+Publisher::Publisher(const Parts& parts, const Resumed& resumed)
+    : parts_(parts), back_issues_(0, {}, {}), itineraries_(std::make_shared<Itineraries>()) {
   on_resumed(resumed);
 }
 
@@ -254,10 +256,12 @@ void Publisher::on_reads(Instant now, wire::ConnectionId connection, Subscriber*
   // The leader can tell which logged writes matter, but only under its lease.
   const Need need = need_of(now, reads.is_fresh || history_of_lead_ != nullptr,
                             std::max(reads.at_least, subscriber->told), place_);
-  waiting_.push_back(
-      {.subscriber = subscriber->id,
-       .need = need,
-       .job = make_job({.bytes = bytes, .most_bytes = options.large_answer, .reads = std::move(reads)})});
+  waiting_.push_back({.subscriber = subscriber->id,
+                      .need = need,
+                      .job = make_job({.bytes = bytes,
+                                       .most_bytes = options.large_answer,
+                                       .reads = std::move(reads),
+                                       .itineraries = itineraries_})});
 }
 
 void Publisher::refuse(wire::ConnectionId connection, const wire::Reads& reads) {

@@ -112,6 +112,7 @@ class Publisher {
   Horizons horizons_{parts_.raft, parts_.peers, parts_.transport};
   Subscribers subscribers_{parts_.transport, parts_.options, parts_.counters};
   BackIssues back_issues_;
+  std::shared_ptr<Itineraries> itineraries_;
   const WriteHistory* history_of_lead_ = nullptr;
   AnswerWindow* window_ = nullptr;
 

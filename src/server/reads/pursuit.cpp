@@ -38,10 +38,11 @@ std::optional<fill::Pursuit> pursuit_in(const wire::FillRequest& request) try {
 
 class Pursuer {
  public:
-  Pursuer(Reader& tree, fill::Pursuit&& pursuit)
+  Pursuer(Reader& tree, fill::Pursuit&& pursuit, std::vector<fill::Stop>&& stops)
       : tree_(tree),
         pursuit_(std::move(pursuit)),
-        budget_(std::min<size_t>(pursuit_.budget, kMaxFillBytes)) {}
+        budget_(std::min<size_t>(pursuit_.budget, kMaxFillBytes)),
+        findings_{.stops = std::move(stops)} {}
 
   void start_at(const Key& root, const Nodes& nodes) {
     follow(root, nodes, {.source = fill::Origin::kRoot, .step = pursuit_.step});
@@ -65,7 +66,7 @@ class Pursuer {
       findings_.records.push_back(std::move(found));
       records.push_back(std::move(lead.record));
     }
-    if (records.empty() && !findings_.is_cut) return;
+    if (records.empty() && !findings_.is_cut && findings_.stops.empty()) return;
     Nodes all;
     for (const auto& [record, nodes] : found_) all.packed += nodes.packed;
     findings_.packed = fill::pack(all);
@@ -102,6 +103,7 @@ class Pursuer {
   }
 
   void follow(const Key& record, const Nodes& nodes, fill::Origin origin) {
+    if (pursuit_.rules.empty()) return;
     starts_.clear();
     for (codec::Decoder rest(nodes.packed); !rest.done(); rest.next<NodeView>())
       starts_.push_back(static_cast<uint32_t>(nodes.packed.size() - rest.rest().size()));
@@ -127,12 +129,17 @@ class Pursuer {
 }  // namespace
 
 void pursue(Reader& tree, const RightsPtr& rights, const wire::FillRequest& request, const Nodes& nodes,
-            const Key& landing, wire::Fill& fill) {
+            const Key& landing, Itineraries* itineraries, wire::Fill& fill) {
   std::optional<fill::Pursuit> pursuit = pursuit_in(request);
   if (!pursuit) return;
   Key root{std::string(ancestor_of(landing.bytes, size_t{request.file_depth} + 1))};
   if (root.empty()) root = pursuit->root;
-  Pursuer pursuer(tree, *std::move(pursuit));
+  std::vector<fill::Stop> stops;
+  if (itineraries != nullptr) {
+    if (pursuit->itinerary) itineraries->add(*std::exchange(pursuit->itinerary, {}));
+    if (!pursuit->root.empty()) stops = itineraries->after(pursuit->root, rights);
+  }
+  Pursuer pursuer(tree, *std::move(pursuit), std::move(stops));
   if (is_record(root)) pursuer.start_at(root, nodes);
   pursuer.run(rights, fill);
 }

@@ -202,12 +202,12 @@ wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   return read_fill(tree, request, nodes);
 }
 
-void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers) {
+void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers, Itineraries* itineraries) {
   Nodes nodes;
   wire::Fill& fill = answers.fill.emplace(read_fill(tree, narrowed(reads.rights, reads.fill.value()), nodes));
   if (reads.fill->pursuit.empty()) return;
   pursue(tree, reads.rights, *reads.fill, nodes, answers.results.empty() ? Key{} : answers.results[0].key,
-         fill);
+         itineraries, fill);
 }
 
 bool trim_to_lease(wire::Fill& fill, absl::FunctionRef<std::vector<Span>(const Span&)> writes_over) {
@@ -243,7 +243,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     return result.value && result.value->size() > reads.fill->budget;
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
-    try_fill([&](Reader& tree) { add_fill(tree, reads, job.answers); });
+    try_fill([&](Reader& tree) { add_fill(tree, reads, job.answers, job.itineraries.get()); });
   job.newest_seen = machine.newest_visible();
 }
 

@@ -14,6 +14,8 @@ namespace larch::server {
 inline constexpr size_t kMaxAnswerBytes = 1 << 20;  // Answers end with the result that passes this.
 inline constexpr size_t kMaxFillBytes = 1 << 20;
 
+class Itineraries;
+
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::AttachmentId attachment;
@@ -28,6 +30,7 @@ struct ReadJob {
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;
+  std::shared_ptr<Itineraries> itineraries;  // If its agent takes no lease, so that a guess holds up nobody.
   // For a claim: all but its answers, and the unapplied writes that those must show.
   wire::Claimed claimed;
   std::vector<Update> uncommitted;
@@ -51,7 +54,8 @@ void run(const state::Machine& machine, ReadJob& job);
 // the first node is larger than the budget.
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request);
 // The same for those reads, within their rights, and with the records that their pursuit leads to.
-void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers);
+void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers,
+              Itineraries* itineraries = nullptr);
 
 // Leaves out what writes have touched, and says whether the rest is worth leasing.
 bool trim_to_lease(wire::Fill& fill, absl::FunctionRef<std::vector<Span>(const Span&)> writes_over);
