@@ -31,6 +31,8 @@ SHAPES = {
     "Counting": "for k=1:1:30000 set n=n+^Big(k)",
     "Lists of five": 'for j=1:200:8000 for i=j:1:j+4 set n=n+^Big($piece(^List(i),"|",2))',
     "At random": f"set k=1 for j=1:1:300 set k=k*48271#2147483647,n=n+^Big(k#{RECORDS})",
+    "Sorted in scratch": 'for j=1:1:1000 set ^TMP($job,j*7919#1000,$piece(^List(j),"|",2))="" '
+    'if j=1000 set i="" for j=1:1:1000 set i=$order(^TMP($job,i)),n=n+^Big($order(^(i,"")))',
     "Records that grow": f'{WALK.replace("2000", "100").replace("List", "Short")},n=n+^Grown(k,0)',
 }
 # Another user of the report's machine, who gives the longest wait.

@@ -16,6 +16,11 @@ constexpr Duration kLongestRunWithWaits = 250ms;
 // So many end no run, however long they take. Or a slow cluster would get several commits for each action,
 // and so become slower still.
 constexpr int kFreeWaits = 64;
+// A report sorts in scratch, and then follows what it has sorted. Its agent can fetch ahead along that only
+// once it is committed, and a run with no lock has no action to keep whole.
+constexpr size_t kWritesOfSort = 128;
+constexpr int kMissesAfterSort = 3;
+constexpr Duration kShortestMiss = 1ms;
 // A batch job that keeps losing would hold up other writers for a whole run each time.
 constexpr Duration kLongestContendedRun = 5ms;
 // A run that is cut under a lock holds it for some trips, and a whole line may wait for that. Its unlock is
@@ -54,6 +59,8 @@ void Run::State::excuse(Duration waited) {
   if (!is_pressed && batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
     now.due = std::min(now.due + waited,
                        now.began + std::max(kLongestRunWithWaits, kLongestRun + now.waited_freely));
+  if (now.follows_its_sort && waited >= kShortestMiss && ++now.misses_after_sort == kMissesAfterSort)
+    fall_due();
 }
 
 void Run::State::note_change() {
@@ -136,7 +143,12 @@ Result Run::read(const Read& read) {
   state_->guessing.allow_putting_off(false);
   state_->now.was_put_off |= answer.status == Status::retry;
   state_->note_repeat(read);
-  if (answer.ok() && level() == 0) state_->memo.add(read, answer);
+  if (!answer.ok() || level() > 0) return answer;
+  state_->memo.add(read, answer);
+  const client::Writes& writes = state_->transaction.writes();
+  State::Try& now = state_->now;
+  now.follows_its_sort = now.locks.empty() && writes.count() >= kWritesOfSort &&
+                         (now.follows_its_sort || (!answer.key.empty() && writes.touches(answer.key.bytes)));
   return answer;
 }
 

@@ -21,6 +21,8 @@ struct Run::State {
     Duration grace{};
     Duration waited{};  // For reads.
     int waits = 0;
+    bool follows_its_sort = false;
+    int misses_after_sort = 0;
     Duration waited_freely{};
     Instant ended;
     Instant deadline = kNever;   // The end of the first tick that it has read.

@@ -1,4 +1,4 @@
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/run_story.h"
 
 // Each patient names a visit, and that names an order. Agent 1 has learnt as much.
 namespace larch::sim {
@@ -69,6 +69,30 @@ TEST_P(FollowedPointers, NoneIsBroughtFromBeyondTheRights) {
   if (agent(1).counters().records_followed > before + 1) timeline().fail("a hidden record was brought");
   EXPECT_EQ(agent(1).counters().records_followed, before + 1);
   EXPECT_EQ(call(*reader, Get{order(10)}).status, Status::denied);
+}
+
+class SortedReport : public RunStory {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SortedReport, some_seeds());
+
+TEST_P(SortedReport, ItsRecordsAreFetchedAheadAlongItsScratch) {
+  constexpr int kRecords = 10'000;
+  constexpr int kLines = 200;
+  begin_with(quiet());
+  Caller& loader = open(1);
+  for (int first = 0; first < kRecords; first += 200) {
+    Atomic some;
+    for (int number = first; number < first + 200; ++number)
+      some.updates.emplace_back(Set{Key::of("ORDER", 1000 + number), std::string(2000, 'x')});
+    ASSERT_TRUE(call(loader, some).ok());
+  }
+  const Mumps::Counts counts = finish(job_at(0), [](Mumps& m) {
+    const Key sorted = Key::of("TMP", m.job());
+    for (int line = 0; line < kLines; ++line)
+      m.set(sorted.child(100'000 + line), std::to_string(1000 + line * 1237 % kRecords));
+    for (Key at = m.ask(Order{sorted.child("")}).key; !at.empty(); at = m.ask(Order{at}).key)
+      m.get(Key::of("ORDER", m.get(at)));
+  });
+  EXPECT_LT(counts.waits(), 35);
 }
 
 }  // namespace
