@@ -35,6 +35,9 @@ constexpr size_t kMostPointersSkipped = 4;
 constexpr size_t kMostHandedOver = 24;
 constexpr int kCreditToHandOver = 256;   // What it keeps pays for the next fetches.
 constexpr size_t kHandedOverForOne = 4;  // They cost as much as one unread record.
+// A reader who has skipped nothing for so many steps will read the next ones too, and so needs no credit.
+constexpr int kKeen = 8;
+constexpr int kCostOfSkip = 4;
 constexpr int kMostLean = 3;
 
 std::string beyond(const std::string& pointer, const fill::Rule& rule) {
@@ -68,6 +71,10 @@ void Guide::on_first_read(SessionId id, Holding& brought) {
     const auto at = std::ranges::lower_bound(walk.steps, step, {},
                                              [](const fill::Lead& each) { return each.origin.step; });
     if (at == walk.steps.end() || at == walk.steps.begin() || at->origin.step != step) continue;
+    const auto skipped = std::count_if(walk.steps.begin() + 1, at, [&](const fill::Lead& each) {
+      return each.origin.step > walk.handed_to;
+    });
+    walk.keenness = std::clamp(walk.keenness + 1 - kCostOfSkip * static_cast<int>(skipped), 0, kKeen + 1);
     walk.lead = std::min(walk.lead + kLeadPerRead * (at - walk.steps.begin()), kFarthestAhead);
     walk.asked -= std::min<size_t>(walk.asked, at - walk.steps.begin());
     walk.steps.erase(walk.steps.begin(), at);
@@ -82,8 +89,8 @@ void Guide::on_brought(SessionId id, uint64_t step, const Key& record) {
   brought.emplace(step, record);
 }
 
-// Reads of a copy aren't seen here, and earn nothing. So a rule spends only its surplus on this, and enough
-// of its records still show whether they get read.
+// Reads of a copy aren't seen here. So unless the reader is keen, a rule spends only its surplus on this, and
+// enough of its records still show whether they get read.
 void Guide::hand_over(Instant now, SessionId id, uint64_t step,
                       absl::FunctionRef<bool(Holdings::Entry&)> copy) {
   const auto session = sessions_.find(id);
@@ -99,10 +106,18 @@ void Guide::hand_over(Instant now, SessionId id, uint64_t step,
     Holdings::Entry& entry = held->second;
     const auto* learnt =
         entry.id && entry.origin && !entry.was_read ? rules_.find(entry.origin->rule) : nullptr;
-    if (learnt == nullptr || rules_.allowance(*learnt, step != 0) < kCreditToHandOver || !copy(entry))
-      continue;
+    if (learnt == nullptr) continue;
+    const auto walk = std::ranges::find(session->second.walks, learnt->rule.id, &Walk::rule);
+    const bool is_on_walk = step != 0 && walk != session->second.walks.end();
+    const bool is_sure = is_on_walk && walk->keenness >= kKeen;
+    if ((!is_sure && rules_.allowance(*learnt, step != 0) < kCreditToHandOver) || !copy(entry)) continue;
     entry.was_read = true;
-    if (++handed_over_ % kHandedOverForOne != 0) rules_.charge(*entry.origin, -1);
+    if (is_on_walk) walk->handed_to = entry.origin->step;
+    if (is_sure) {
+      rules_.on_needed(*entry.origin);
+    } else if (++handed_over_ % kHandedOverForOne != 0) {
+      rules_.charge(*entry.origin, -1);
+    }
     for (const fill::Origin& named : std::exchange(entry.named, {})) rules_.charge(named);
     if (step == 0) on_read(now, id, record.bytes, {record.bytes}, false);
   }
@@ -219,6 +234,7 @@ uint64_t Guide::start_walk(Session& session, const PointerRules::Reason& reason,
   const std::string from = std::exchange(walk->frontier, reason.pointer);
   walk->steps.clear();
   walk->asked = 0;
+  walk->keenness = 0;
   if (from.empty() || from == reason.pointer || !is_near(rule, from, reason.pointer)) return walk->lead = 0;
   walk->reverse = reason.pointer < from;
   // One chart's list doesn't lead on to the next chart's.

@@ -51,6 +51,8 @@ class Guide {
     size_t lead = 0;               // The most steps to be ahead. With none, it is no walk yet.
     std::deque<fill::Lead> steps;  // The reader is at the first.
     size_t asked = 0;              // Of those.
+    uint64_t handed_to = 0;        // The last step whose record was handed over.
+    int keenness = 0;  // Rises with each step that the reader takes, and falls with each that it skips.
   };
   struct Session {
     // The newest first. They are apart, since one piece of an index serves for many records.

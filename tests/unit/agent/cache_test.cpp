@@ -673,6 +673,9 @@ TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsMostRecordsWithoutAsking) {
   std::set<std::string> copied;
   int calls = 0;
   for (int n = 0; n < 4000; ++n) {
+    if (n == 400) {
+      EXPECT_LT(calls, n / 4);
+    }
     if (copied.contains(Key::of("ORDER", order_at(n)).bytes)) continue;
     ++calls;
     list(n);
@@ -680,6 +683,16 @@ TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsMostRecordsWithoutAsking) {
   }
   EXPECT_LT(calls, 4000 / 6);
   EXPECT_LT(waits_, 40);
+}
+
+TEST_F(AgentAhead, OneWhoThenSkipsMostIsNotSentTheRest) {
+  receive(client_, wire::WantCopies{1 << 20});
+  std::set<std::string> copied;
+  for (int n = 0; n < 4000; n += n < 100 ? 1 : 37) {
+    if (!copied.contains(Key::of("ORDER", order_at(n)).bytes)) list(n);
+    for (const wire::Copy& copy : sent<wire::Copy>(client_)) copied.insert(copy.span.begin);
+  }
+  EXPECT_LT(asked(), 1500);
 }
 
 TEST_F(AgentAhead, AWalkFetchesAgainWhatWasLeftOutThoughItsSourcesAreReadUnseen) {
