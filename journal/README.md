@@ -99,6 +99,7 @@ These twenty decisions shape the rest.
 - [How much to read ahead, and when to stop leasing](read-ahead.md)
 - [Fetching ahead along an index](fetching-ahead.md)
 - [The server follows pointers](following-pointers.md)
+- [One machine's misses teach the others](itineraries.md)
 - [The record as the unit of caching, and holes](records-and-holes.md)
 - [Send the writes, in place of a refill](mending-pieces.md)
 - [Leases or news, for M](leases-or-news.md)

@@ -31,6 +31,27 @@ A memo's repeat counts as a second read, so a run that has read only one node st
 
 **What is left** is flat: no part is over 13. A pass still asks the agent about 190 times, mostly for guesses, which shared memory could answer. Reads of a copy that has long been quiet could be noted as that whole copy, which would save at most 11 and bring false conflicts.
 
+## A cold process
+
+The slowest saves on 300 machines computed for 32 ms, so we looked for a cost of first touches. Twenty processes each did fifteen actions three times, through a warm agent, with their routines in a shared library. The machine was busy, and this is one run.
+
+| For the fifteen | A file: first, third time | Larch |
+|---|---:|---:|
+| The main thread, ms | 58, 49 | 111, 100 |
+| Page faults | 358, 72 | 1,166, 463 |
+
+So a process's first time costs 11 ms more for all fifteen, and a file's 9. **There is no cold cost to remove.** The slowest saves are simply the largest, and most are made twice: they lose 0.8 tries.
+
+These are shares of the third time's samples outside the kernel, with their callees. GT.M's own code has 45%.
+
+| Reads | Of which: searching copies; noting; the memo; asking the agent | Ending runs | The client's thread | Writes | Locks | Checkpoints |
+|---:|---:|---:|---:|---:|---:|---:|
+| 20 | 5.9; 3.0; 2.6; 2.6 | 5.9 | 4.1 | 2.9 | 2.5 | 2.5 |
+
+No function of ours has over 1.1% to itself, so we changed nothing. If reads were free, an action would still take 1.6 times as long as on a file.
+
+**"The rest"** in the hospital's breakdown is what neither the kernel's count of computing nor the run log has. That is mostly the wait for a processor, outside the logged waits. On a quiet machine with 32 cores it was -9 ms for the slowest saves, since a process computes while it spins. On a busy one it was 20. So the 22 ms on machines of one core is probably the agent and the benchmark taking their turns on that core. We did not measure it there.
+
 ## The re-index
 
 | 300 records, three alternate runs on a quiet machine | Before the memo | After |
