@@ -5,9 +5,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/prefetch.h"
-#include "wire/flat_spans.h"
-#include "wire/write_set.h"
 
 namespace larch::server {
 namespace {
@@ -47,28 +44,6 @@ wire::Request* request_in(wire::Message& message) {
 const wire::Request& request_of(const wire::Message& message) {
   const auto* escrowed = std::get_if<wire::Escrowed>(&message);
   return escrowed != nullptr ? escrowed->request : std::get<wire::Request>(message);
-}
-
-// A carrier has just written all this, on another core.
-void fetch_ahead(const Commit& commit) {
-  const auto all = [](const auto& list) { prefetch(list.data(), list.size() * sizeof(list[0])); };
-  if (!commit.write_set || !commit.reads.flat || commit.updates.size() > 64) return;
-  all(commit.updates);
-  all(commit.guesses);
-  all(commit.write_set->spans);
-  all(commit.write_set->marks);
-  const FlatSpans& reads = commit.reads.flat->keys;
-  all(reads.groups());
-  for (const Update& update : commit.updates) {
-    prefetch(key_of(update).bytes.data());
-    if (const auto* set = std::get_if<Set>(&update)) prefetch(set->value.data());
-  }
-  for (const Span& span : commit.write_set->spans) {
-    prefetch(span.begin.data());
-    prefetch(span.end.data());
-  }
-  for (const FlatSpans::Group& group : reads.groups())
-    prefetch(reads.reads_in(group).data(), 2 * kCacheLineBytes);
 }
 
 SessionId take_first(std::deque<SessionId>& sessions) {
@@ -111,9 +86,6 @@ size_t weight_of_part(const Command& command) {
 void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& message) {
   const wire::Request* const request = request_in(message);
   if (request == nullptr) return on_turn_(now, attachment, std::move(message));
-  static const bool fetches_ahead = std::getenv("LARCH_SWEEP") != nullptr;  // A trial.
-  if (const auto* commit = std::get_if<Commit>(&request->command); fetches_ahead && commit != nullptr)
-    fetch_ahead(*commit);
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   const size_t weight = weight_of_part(request->command);

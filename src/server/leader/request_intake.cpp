@@ -1,7 +1,6 @@
 #include "server/leader/request_intake.h"
 
 #include "server/leader/growth.h"
-#include "server/leader/sweeper.h"
 #include "wire/urgency.h"
 
 namespace larch::server {
@@ -154,7 +153,6 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   }
   parts_.escrow.on_logged(input, submission);
   if (is_kept) parts_.uncommitted.on_logged(input, std::move(submission.input));
-  sweep(std::move(submission));
 }
 
 bool RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "server/leader/sweeper.h"
 
 namespace larch::server {
 namespace {
@@ -76,8 +75,8 @@ void Resolver::refuse(Submission& submission, Refusal refusal) {
       refusal.cause == Refusal::Cause::written || refusal.cause == Refusal::Cause::lock_freed;
   const bool is_late = refusal.cause == Refusal::Cause::late;
   ++(is_conflict ? counters_.conflicts : is_late ? counters_.late_runs : counters_.transactions_too_old);
-  sweep(std::exchange(request_of(submission).command, Commit{.refusal = std::move(refusal)}));
-  sweep(std::move(submission.reading));
+  request_of(submission).command = Commit{.refusal = std::move(refusal)};
+  submission.reading.reset();
   submission.writes.clear();
   // A keeper's copy might pass a replay, so a refusal is told only once it has committed.
   submission.wish.reset();

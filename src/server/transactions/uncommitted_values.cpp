@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "server/leader/sweeper.h"
 #include "tree/spans.h"
 
 namespace larch::server {
@@ -62,8 +61,7 @@ std::vector<Span> UncommittedValues::on_failed(const wire::Reply& reply) {
 }
 
 void UncommittedValues::forget_applied() {
-  for (; !writes_.empty() && proposer_.has_applied(writes_.front().number); writes_.pop_front())
-    sweep(std::move(writes_.front()));
+  while (!writes_.empty() && proposer_.has_applied(writes_.front().number)) writes_.pop_front();
 }
 
 std::optional<std::vector<Update>> UncommittedValues::hand_on(SessionId session, std::vector<Span> spans) {
