@@ -153,7 +153,7 @@ bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::
 
 bool Cache::is_being_written(const Span& span) const {
   bool found = false;
-  being_written_.for_overlapping(span, [&](const Span& /*span*/, const Exchange& /*by*/) { found = true; });
+  being_written_.for_overlapping(span, [&](const Span& /*span*/, std::monostate /*none*/) { found = true; });
   return found;
 }
 
@@ -177,14 +177,14 @@ bool Cache::is_in_flight(const wire::Request& request) const {
 
 void Cache::on_request(Instant now, const wire::Request& request) {
   LARCH_CHECK(!follows());
-  const Exchange exchange{request.route, request.session.id, request.number};
-  Write& write = writes_[exchange];
+  Write& write = writes_[{request.route, request.session.id, request.number}];
+  LARCH_CHECK(write.spans.empty());
   write.spans = spans_written(request.command);
   std::erase_if(write.spans, [](const Span& span) { return span.empty(); });
   if (write.spans.empty()) return;
   write.command = request.command;
+  being_written_.insert(write.spans, {});
   for (const Span& span : write.spans) {
-    being_written_.insert(span, exchange);
     holdings_.ranges().for_overlapping(span,
                                        [&](Holdings::Iterator at) { holdings_.revoke_copies(at->second); });
     policy_.on_write(now, request.session.id, policy_.place_of(span.begin));
@@ -206,7 +206,7 @@ void Cache::on_reply(const wire::Reply& reply) {
   const auto found = writes_.find(Exchange{reply.route, reply.session, reply.number});
   if (found == writes_.end()) return;
   const Write& write = found->second;
-  for (const Span& span : write.spans) being_written_.erase(span, found->first);
+  being_written_.erase(write.spans);
   if (reply.result.ok() && !write.spans.empty()) {
     // A range may or may not include a write that applied some time ago, and a merge's source isn't here.
     // Nor are the parts of a large transaction.

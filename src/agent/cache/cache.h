@@ -9,7 +9,7 @@
 #include "agent/cache/turns.h"
 #include "agent/counters.h"
 #include "agent/guesser.h"
-#include "tree/span_index.h"
+#include "tree/write_index.h"
 #include "wire/message.h"
 
 namespace larch::agent {
@@ -110,7 +110,7 @@ class Cache {
   Turns turns_{holdings_, counters_};
   Guesser& guesser_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
-  SpanIndex<Exchange> being_written_;
+  WriteIndex<std::monostate> being_written_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().
 };
 

@@ -1,8 +1,8 @@
 #include "server/coherence/range_index.h"
 
 #include "base/check.h"
-#include "server/coherence/write_index.h"
 #include "tree/spans.h"
+#include "tree/write_index.h"
 
 namespace larch::server {
 namespace {

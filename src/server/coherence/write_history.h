@@ -4,9 +4,9 @@
 #include <variant>
 #include <vector>
 
-#include "server/coherence/write_index.h"
 #include "server/leader/proposer.h"
 #include "server/transactions/latest_writes.h"
+#include "tree/write_index.h"
 
 namespace larch::server {
 

@@ -1,4 +1,4 @@
-#include "server/coherence/write_index.h"
+#include "tree/write_index.h"
 
 #include <gtest/gtest.h>
 

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "tree/span_index.h"
 
-namespace larch::server {
+namespace larch {
 
 // A save sets many fields of a few records. This calls visit(hull, spans) for each run of spans that differ
 // only in their last few bytes, so that an index is searched once for all of them.
@@ -39,6 +38,7 @@ void for_each_cluster(std::span<const Span> spans, const Visit& visit) {
 template <class Writer>
 class WriteIndex {
  public:
+  bool empty() const { return unfiled_.empty() && index_.empty(); }
   void insert(const std::vector<Span>& spans, Writer writer) {
     LARCH_CHECK(spans.empty() || unfiled_.emplace(spans.data(), Cluster{spans, writer}).second);
   }
@@ -50,11 +50,12 @@ class WriteIndex {
   // Calls visit(span, writer), in any order.
   template <class Visit>
   void for_overlapping(const Span& span, const Visit& visit) const {
-    for (const auto& [first, all] : std::exchange(unfiled_, {})) {
+    for (const auto& [first, all] : unfiled_) {
       for_each_cluster(all.spans, [this, writer = all.writer](const Span& hull, Spans some) {
         index_.insert(hull, {some, writer});
       });
     }
+    unfiled_.clear();
     index_.for_overlapping(span, [&](const Span& /*hull*/, const Cluster& cluster) {
       for (const Span& written : cluster.spans) {
         if (written.overlaps(span)) visit(written, cluster.writer);
@@ -74,4 +75,4 @@ class WriteIndex {
   mutable SpanIndex<Cluster> index_;
 };
 
-}  // namespace larch::server
+}  // namespace larch
