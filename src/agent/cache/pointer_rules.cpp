@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cstring>
 
 #include "base/check.h"
+#include "base/substring.h"
 #include "tree/subscript.h"
 
 namespace larch::agent {
@@ -28,10 +28,6 @@ constexpr uint32_t kFirstHeadBytes = 2 << 10;
 constexpr uint32_t kGreatestHeadBytes = 256 << 10;
 constexpr uint32_t kGreatestMost = 64;
 constexpr uint32_t kUsesBeforeTrimming = 64;
-
-bool has(std::string_view text, std::string_view part) {
-  return !text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
-}
 
 size_t parts_in(std::string_view key) { return std::ranges::count(key, '\0'); }
 
@@ -74,13 +70,13 @@ void find_pointers_in_key(std::string_view key, const std::string& name, std::ve
 void find_pointers(const SortedNodes& nodes, std::string_view packed, const Key& record,
                    const std::string& name, std::vector<Pointer>& found) {
   const std::string encoded = Key::of("", name).bytes;
-  if (name.empty() || (!has(packed, encoded) && !has(packed, name))) return;
+  if (name.empty() || (!has_substring(packed, encoded) && !has_substring(packed, name))) return;
   const size_t most = found.size() + kMostPointersInRange;
   for (size_t at = 0, parsed = 0; at < nodes.size() && found.size() < most && parsed < kMostNodesParsed;
        ++at) {
     const std::string_view key = nodes.key(at);
     if (key.starts_with(record.bytes)) continue;
-    if (has(key, encoded) || has(key, name)) {
+    if (has_substring(key, encoded) || has_substring(key, name)) {
       ++parsed;
       const auto first = static_cast<ptrdiff_t>(found.size());
       find_pointers_in_key(key, name, found);
