@@ -172,6 +172,11 @@ def reopening_after(last_call):
     return [client.beats(0, 1).beats(16, 20).call(19, 19.1, "get /1"), Client().writes(0, 20)]
 
 
+def killed_reopener(end):
+    client = gateway("gtm").event(0, "reopens").call(1, end, "lock exclusive /1 0").beats(0, 2)
+    return [client, Client().writes(0, 20), taker(15, outcome="lock_timeout")]
+
+
 # Each has a good history, and then one that differs from it in little and breaks the promise.
 PAIRS = {
     "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
@@ -268,6 +273,7 @@ PAIRS = {
     "dead holder's lock kept": ("locks-come-free",
                                 [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
+    "lock kept on a reprieve": ("locks-come-free", killed_reopener(None), killed_reopener(1.1)),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
     "lock kept after a timeout": ("locks-come-free", gave_up("lock_timeout"),

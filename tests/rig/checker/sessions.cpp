@@ -232,6 +232,10 @@ std::vector<Time> progress_of(const History& history) {
 
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
   const Time silent = std::min(session.abandoned, session.process->last_seen);
+  // It lives on reprieves, so its last lock call may be granted whenever that arrives.
+  if (session.process->reopens && !session.calls.empty() && session.calls.back().is("lock") &&
+      session.calls.back().unknown() && !surely_holds_lock(session, {silent, kForever}))
+    return session.told_expired;
   const Time told = may_be_ended_by_library(history, session)
                         ? end_of_lease(history, session, session.told_expired, progress)
                         : session.told_expired;
