@@ -18,7 +18,7 @@ The leader judged requests by their size. A purge's are short, so four went in a
 
 - A session is a *job* once it has written about 1,300 nodes at once, or 300 a second for long, or one large request has held up the store. It stays one until it nearly stops.
 - While people write, jobs share a window of unapplied work. It shrinks whenever an apply takes over 4 ms soon after a job's request, and grows as their requests pass. With no people there is no window.
-- Each reply to a job names half of the window as its *grain*. Runs, deferred writes and `larch load` end there. A run does so only if the last one had to be ended too, so an action is never cut.
+- Each reply to a job names half of the window as its *grain*. Runs, deferred writes and `larch load` end there. A run does so only within 2 s of one that had to be ended, or that was larger than any action, so an action is never cut.
 - What can't be cut, such as a large value, is followed by a rest as long as it took.
 - Only jobs trickle while the followers lag.
 
@@ -37,10 +37,38 @@ The leader judged requests by their size. A purge's are short, so four went in a
 | Values of 500 KB | | 221 | | 136 MB |
 | `larch load` | | 246 | | 108,000 nodes |
 
+## The jobs that never heeded their grain
+
+A trace of the leader showed a window of 6 KB, and commits of 121 and 342 KB. One in ten of a re-index's applies took over 15 ms. There were two causes:
+
+- These jobs read `$ZUT` every 500 records, as real ones print a dot. That ends a run early. A run was cut only if the last one had had to be ended, so none ever was. The table above measured mostly the rests.
+- A job's short last commit is answered from escrow. That reply has no grain, which was taken for none. Now only a request that the leader would pace can lift a grain.
+
+To remember the last two runs was tried first. It brought that to 3 or 4 ms, but two short runs in a row defeated it.
+
+In the simulator, a person's longest wait beside such jobs was 101 ms. The second fix alone left that, and the first alone made it 145 to 254. With both it is at most 53.
+The story passed at first without either, because its person always came just as a run had applied.
+
+Alternating runs on a shared machine showed only its noise. So these are three pairs of the old and new builds at the same time, for 20 s a job, without its first 2 s, at a load average of about 100 on 32 cores.
+
+| Beside | A save's p99 before, ms | After | Records a second before | After |
+|---|---:|---:|---:|---:|
+| Nothing | 117, 92, 69 | 129, 77, 60 | | |
+| A re-index | 752, 186, 245 | 546, 148, 141 | 10,182; 17,671; 16,398 | 4,456; 7,312; 8,349 |
+| A purge | 617, 623, 189 | 404, 333, 153 | 885; 1,517; 2,657 | 715; 1,465; 2,341 |
+| Filling a file | 442, 286, 171 | 346, 225, 158 | 13,010; 17,712; 26,207 | 3,905; 6,951; 15,577 |
+
+The p99 fell in every pair, by 8 to 47%. The jobs paid with 3 to 70% of their speed. On a starved host many applies take 4 ms whatever they hold, which probably keeps the window small. People come first, so the change stays.
+
+## A lock on a whole file
+
+Real M processes locked charts in ten kinds of loop, with holds of up to 2 s, while another locked the whole global. It was granted in all 40 trials, in at most 4 s, also with a timeout of 3 s and retries.
+What can still keep it out is [a lock that is always there](bugs/k20-ancestor-starves.md), such as a chart that is left open. No order of grants mends that.
+
 ## What stands
 
-- The goal was that the p99 at most doubles. It rises two to four times.
+- The goal was that the p99 at most doubles. On a starved host it rises 1.9 to 4.3 times, and a quiet one has not been measured.
+- A job's first commit is never cut.
 - The weighing of single requests stays. It bounds a burst from many sessions that have each sent only one, which no judgement of senders can.
 - A program of 0.9.0 ignores the grain, and a transaction can't heed it. They get only the rests.
 - A flood of small requests is not paced.
-- A lock on a whole file has no turn of its own.

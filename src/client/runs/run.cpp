@@ -66,7 +66,7 @@ void Run::State::excuse(Duration waited) {
 void Run::State::note_change() {
   const client::Writes& writes = transaction.writes();
   if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes ||
-      !wire::fits(is_batch ? source.grain() : 0, writes.count(), writes.bytes()))
+      !wire::fits(now.began < batch_until ? source.grain() : 0, writes.count(), writes.bytes()))
     fall_due();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/planted.h"
 #include "client/runs/run_state.h"
+#include "wire/grain.h"
 
 namespace larch {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kLongComputing = 100ms;
 constexpr Duration kMostExtraTravel = 50ms;
 constexpr Duration kLeastMargin = 1ms;
 constexpr Duration kMostSlack = 16ms;
+// A run that had to be ended, or is larger than this, is a job's. So are the next, though a job's output or
+// its readings of the clock end some of those early.
+constexpr wire::Grain kLargestAction = 64 << 10;
+constexpr Duration kBatchLasts = 2s;
 
 bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
@@ -164,7 +169,9 @@ Run::Next Run::end(std::optional<Increment> last) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running && level() == 0);
   state.now.ended = state.source.now();
-  state.is_batch = state.now.ended >= state.now.due;
+  const client::Writes& writes = state.transaction.writes();
+  if (state.now.ended >= state.now.due || !wire::fits(kLargestAction, writes.count(), writes.bytes()))
+    state.batch_until = state.now.ended + kBatchLasts;
   state.now.last = std::move(last);
   state.now.forecasts = state.forecasts.end_try(state.tries.has_turn && !state.tries.lacks_lock);
   std::optional<Key> culprit = state.likely_culprit();

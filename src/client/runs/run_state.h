@@ -104,9 +104,9 @@ struct Run::State {
   client::Guessing guessing{source, transaction};
   client::BusyLocks busy_locks;
   client::Forecasts forecasts;
-  client::Memo memo;      // Of level 0, so no rollback bears on it.
-  int batch_losses = 0;   // Of late, among runs that have each fallen due.
-  bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
+  client::Memo memo;                     // Of level 0, so no rollback bears on it.
+  int batch_losses = 0;                  // Of late, among runs that have each fallen due.
+  Instant batch_until = Instant::min();  // A run that begins before then has no action to keep whole.
   Duration quickest_commit = Duration::max();
   bool has_had_stamp = false;
   Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.

@@ -20,6 +20,14 @@ std::optional<usage::Wait> wait_for(const QueuedCall& call) {
   return std::nullopt;
 }
 
+// A smaller request of a job may be answered from escrow, which knows no grain.
+bool is_paced(const Command& command) {
+  constexpr wire::Grain kNeverPaced = 2 << 10;
+  size_t bytes = 0;
+  for (const Update& update : updates_of(command)) bytes += bytes_of(update);
+  return !wire::fits(kNeverPaced, updates_of(command).size(), bytes);
+}
+
 }  // namespace
 
 void Session::set_label(std::string label) {
@@ -205,7 +213,8 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   const bool caught_up = &call == &calls_.back();
   window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
-  core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
+  if (reply.grain.value != 0 || (grain_ != 0 && is_paced(std::get<Command>(call.work))))
+    core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
   core_.busy_counters_.replace(reply.busy.value);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   trail_.on_reply(std::get<Command>(call.work), reply.result, labels_.of(call.serial));
