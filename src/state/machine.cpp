@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/planted.h"
 #include "state/data/live_tree.h"
 #include "state/executor.h"
 #include "state/listings.h"
@@ -301,6 +302,9 @@ void Machine::check_invariants() const {
     LARCH_CHECK(session->progress.deadline > tables.now ||
                 tables.sessions.expiries() >= tables.options.expiries_per_entry);
     LARCH_CHECK(session->progress.waiting.has_value() == tables.locks->is_waiting(id));
+    LARCH_CHECK(!session->is_silent() || session->progress.phase != Phase::open ||
+                (tables.locks->hold_count_of(id) <= 1 && !session->progress.waiting) ||
+                planted(Bug::reprieve_holder));
     holds += tables.locks->hold_count_of(id);
     if (session->progress.waiting) ++waits;
   }
