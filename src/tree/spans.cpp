@@ -4,10 +4,13 @@
 #include <cstddef>
 #include <numeric>
 
+#include "base/check.h"
+
 namespace larch {
 namespace {
 
 std::vector<Span> with_gaps_closed(std::vector<Span> spans, size_t count) {
+  LARCH_CHECK(count > 0 && count < spans.size());
   std::vector<std::pair<size_t, size_t>> gaps;  // How alike the sides are, and the later span.
   for (size_t later = 1; later < spans.size(); ++later)
     gaps.emplace_back(shared_bytes(spans[later - 1].end, spans[later].begin), later);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::client {
 namespace {
 
@@ -74,6 +76,7 @@ void BlindSplices::on_look(const Key& key, const Result& look) {
   const auto found = nodes_.find(key.bytes);
   if (found == nodes_.end() || found->second.stored) return;
   Node& node = found->second;
+  LARCH_CHECK(least_cost_ >= node.cost(0));
   least_cost_ -= node.cost(0);
   node.stored = size_in(look);
   least_cost_ += node.cost(0);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
+
 namespace larch::client {
 namespace {
 
@@ -82,6 +84,7 @@ void SharedMap::Node::insert(Entry&& entry) {
   ++size;
   bytes += entry.key.size() + entry.value.size();
   const size_t place = rank(entry.key, true);
+  LARCH_CHECK(!children.empty() || place == 0 || entries[place - 1].key != entry.key);
   if (children.empty()) return void(entries.insert(at(entries, place), std::move(entry)));
   unshared(children[place]).insert(std::move(entry));
   if (children[place]->entries.size() == kMostEntries) split_child(place);
@@ -89,6 +92,7 @@ void SharedMap::Node::insert(Entry&& entry) {
 
 void SharedMap::Node::split_child(size_t place) {
   Node& low = *children[place];
+  LARCH_CHECK(low.entries.size() == kMostEntries && children[place].use_count() == 1);  // No snapshot has it.
   auto high = std::make_shared<Node>(Node{.entries = take_from(low.entries, kMostEntries / 2)});
   entries.insert(at(entries, place), {high->entries.front().key, {}});
   if (!low.children.empty()) {
@@ -116,6 +120,7 @@ void SharedMap::Node::erase(std::string_view begin, std::string_view end) {
 }
 
 void SharedMap::Node::count() {
+  LARCH_CHECK(children.empty() || children.size() == entries.size() + 1);
   size = bytes = 0;
   for (const Tree& child : children) {
     size += child->size;

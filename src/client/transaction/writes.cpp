@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "client/transaction/bounds.h"
 
 namespace larch::client {
@@ -134,6 +135,7 @@ std::vector<Update> Writes::updates() const {
     updates.push_back(is_blind ? codec::decode<Update>(entry.value)
                                : Set{{std::string(entry.key)}, std::string(entry.value)});
   });
+  LARCH_CHECK(updates.size() == count());  // The limits went by that.
   return updates;
 }
 

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include "base/check.h"
 #include "base/threads/workers.h"
 #include "wire/unpack_ahead.h"
 
@@ -150,6 +151,7 @@ void Carrier::carry_out(Order& order) {
       carried.link->add(*message);
     });
   } else if (auto* link = std::get_if<std::unique_ptr<Link>>(&order.what)) {
+    LARCH_CHECK(!links_.contains(id));
     links_.emplace(id, Carried{std::move(*link)});
     touch(id, [&](Carried& carried) {
       watch(EPOLL_CTL_ADD, id, carried);
@@ -171,6 +173,7 @@ Link::Deliver Carrier::delivery_from(wire::ConnectionId id) {
 
 bool Carrier::may_read(Instant now) {
   const uint64_t taken = weight_taken_;
+  LARCH_CHECK(taken <= weight_given_);  // Or it would never read again.
   if (std::exchange(weight_seen_taken_, taken) != taken || taken == weight_given_) taken_at_ = now;
   return weight_given_ - taken < kMostUntakenWeight && now - taken_at_ < kLongestUntaken;
 }

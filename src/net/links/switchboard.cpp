@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/threads/spinner.h"
 #include "net/sockets.h"
@@ -72,6 +73,7 @@ void Switchboard::add(wire::ConnectionId id, Peer peer, std::optional<Duration> 
   const bool is_apart = peer.role == wire::Role::server && posts_for_servers_ > 0;
   const std::span choices = is_apart ? all.first(posts_for_servers_) : all.subspan(posts_for_servers_);
   Post& post = **std::ranges::min_element(choices, {}, &Post::lines);
+  LARCH_CHECK(!lines_.contains(id));
   ++post.lines;
   post.carrier.adopt(id, std::move(link));
   lines_.emplace(id, Line{.post = &post, .peer = std::move(peer), .dial_trip = dial_trip});
@@ -111,6 +113,7 @@ bool Switchboard::close(wire::ConnectionId id) {
   const auto entry = lines_.extract(id);
   if (!entry) return false;
   Post& post = *entry.mapped().post;
+  LARCH_CHECK(post.lines > 0);
   --post.lines;
   post.carrier.close(id);
   post.carrier.flush();  // The loop may never take another turn.

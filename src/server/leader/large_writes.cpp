@@ -205,6 +205,7 @@ void LargeWrites::on_scouted(Instant now, Scouting&& scouting) {
   warming_.on_warmed(now, scouting.touches);
   if (const auto* keys = std::get_if<Scouting::OfKeys>(&scouting.what)) return on_warmed(now, keys->serial);
   auto& scouted = std::get<Scouting::OfRequest>(scouting.what);
+  LARCH_CHECK(scouted.errand.patience != SIZE_MAX || long_scouts_ > 0);
   if (scouted.errand.patience == SIZE_MAX) --long_scouts_;
   Held& first = held_.at(scouted.session).front();
   LARCH_CHECK(first.is_warm);
@@ -261,6 +262,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
   LARCH_CHECK(queue.front().is_warm);
+  LARCH_CHECK(held_bytes_like(queue.front().bytes) >= queue.front().bytes + sizeof(Held));
   held_bytes_like(queue.front().bytes) -= queue.front().bytes + sizeof(Held);
   // What came by an attachment that has ended will be sent again.
   if (parts_.attachments.attached(queue.front().attachment)) pass(now, std::move(queue.front()));

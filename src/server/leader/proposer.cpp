@@ -86,6 +86,7 @@ void Proposer::propose_full_batches(Instant now) {
 }
 
 void Proposer::propose_gathered(Instant now) {
+  LARCH_CHECK(full_batches_.empty());  // Inputs are logged in the order of their numbers.
   propose(now, gathered_);
   gathered_.encoded.clear();
   gathered_.inputs = 0;
@@ -94,6 +95,7 @@ void Proposer::propose_gathered(Instant now) {
 }
 
 void Proposer::propose(Instant now, const Batch& batch) {
+  LARCH_CHECK(batch.inputs <= kMaxInputsBesideNotes);  // Or no server could decode it.
   if (time_stands_still(now)) counted_until_ = now;
   const Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(passed);

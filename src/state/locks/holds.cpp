@@ -99,10 +99,12 @@ Stake& Holds::insert(Holder& holder, LockMode mode, LockNode& node, const HoldRo
 }
 
 void Holds::unlock(Stake& hold, const std::string& name) {
+  LARCH_CHECK(hold.count > 0 && !hold.holder->ending);
   if (--hold.count > 0) return save(hold, name);
   if (hold.clears_warning) warnings_.clear(name, warnings_.next_sequence(), expired_holders_ > 0);
   const Holder& holder = *hold.holder;
   load_ -= remove(hold, name);
+  LARCH_CHECK(!holder.holds.empty() || holder.wait == nullptr);  // Or the wait would outlive its holder.
   if (holder.holds.empty()) live_.erase(SessionId{holder.key.session});
 }
 
@@ -133,6 +135,7 @@ LockLoad Holds::remove(Stake& hold, const std::string& name) {
 
 void Holds::end_all(SessionId session, Freeing why, size_t& work) {
   const auto found = live_.extract(session);
+  LARCH_CHECK(!found.empty());
   Holder& holder = *found.mapped();
   LARCH_CHECK(holder.wait == nullptr);
   holder.ending = {why, warnings_.next_sequence()};
@@ -153,6 +156,7 @@ void Holds::remove_ended(size_t work) {
   while (work > 0 && !ended_.empty()) {
     Holder& holder = *ended_.begin()->second;
     work -= std::min(work, remove_oldest_of(holder));
+    LARCH_CHECK(ended_count_ > 0 && (holder.ending->why != Freeing::expired || expired_holders_ > 0));
     --ended_count_;
     if (!holder.holds.empty()) continue;
     if (holder.ending->why == Freeing::expired) --expired_holders_;
@@ -162,6 +166,7 @@ void Holds::remove_ended(size_t work) {
 }
 
 size_t Holds::remove_oldest_of(Holder& ended) {
+  LARCH_CHECK(ended.ending && !ended.holds.empty());
   Stake& hold = *ended.holds.front();
   const std::string name = hold.node->name();
   const auto [why, sequence] = *ended.ending;

@@ -65,6 +65,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, LockRows rows)
 std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTime now, Limits limits) {
   std::ranges::sort(request.names);
   touched_.push_back(session);
+  LARCH_CHECK(waits_.find(session) == nullptr);  // Its holds must not change while it waits.
   if (auto refusal = exceeded_limit(session, request, limits)) return refusal;
   Holder* holder = holds_.of(session);
   const std::optional<uint32_t> position = waits_.first_held_up({request.mode, holder}, request.names);
@@ -212,6 +213,7 @@ void LockTable::begin_term() {
 }
 
 void LockTable::confirm_wait(SessionId session) {
+  LARCH_CHECK(waits_.find(session) != nullptr);
   Wait& wait = *waits_.find(session);
   touch_holder_of(wait);
   waits_.set_doubted(wait, false);
