@@ -129,6 +129,7 @@ These twenty decisions shape the rest.
 - [What limits the leader once its networking has moved](leader-roofline.md)
 - [What a hospital action costs the leader](cost-of-an-action.md)
 - [One memory of writes, and no second thread in a commit's way](one-memory-of-writes.md)
+- [Less work for each action on the leader's core thread](the-core-thread-again.md)
 - [Why overload outlasted its cause](overload.md)
 - [A cache is a copy as of one position, from any server](news-from-any-server.md)
 - [Stewards: followers owned their agents' ranges](stewards.md)

@@ -1,7 +1,7 @@
 # What a hospital action costs the leader
 
 **Problem.** A large site makes 8,000 actions a second, so the core thread has 124 µs for each, and should take under 60.
-It took about 700. **The goal is missed:** it now takes 335, at the rates that we could reach, and the rest is flat. [A later redesign](one-memory-of-writes.md) goes on from here.
+It took about 700. **The goal is missed:** it now takes 335, at the rates that we could reach, and the rest is flat. [A later redesign](one-memory-of-writes.md) goes on from here, and [the last section](#the-roofline-of-0100) has the figures of the release.
 
 **Method.** The mix of `bench/m_hospital.py` with short pauses: 160 terminals, 8 agents, 5,000 patients, 2 ms links. `$HOROLOG`
 was replaced by a constant, so that the older code could carry a load too. Figures are µs of user time an action, without spinning,
@@ -89,3 +89,22 @@ hop anyway, to be warmed.
 - A lobby is looked at whenever any claim leaves any line, which took 7% at saturation. Only its own line matters.
 - A run could send one span for each cached piece that has never been recalled. Most of the 235 lie in dictionaries.
 - The history, the window of logged writes and escrow's accesses each file the same spans. One could serve all three.
+
+## The roofline of 0.10.0
+
+Medians of [three runs](the-core-thread-again.md) of cc713676, at 1,830 actions a second from 20 agents, in µs with the kernel. Later work on claims is not in them.
+
+| Core thread | An action | At a higher rate |
+|---|--:|---|
+| Claims | 78 | Grows with the lines at busy headers |
+| News and fills | 68 | Followers take most of it from a strained leader. Each further holder of a written range adds 0.05. |
+| Taking in, checking and logging commits | 66 | Stays. Most is misses on memory that a carrier wrote. |
+| Waking threads, Raft, polls and sockets | 76 | By the turn, so it should fall |
+| The heap | 20 | Stays |
+| Pollers' leases, and the answers to claims | 16 | Stays |
+
+So this thread is full at about 3,100 actions a second. If news went to followers and turns cost nothing, 180 µs would remain, which is 5,500.
+**Claims and the commit's path alone are over the goal's 124.** Either claims need a thread of their own, or a save must claim less often.
+
+Other threads were measured with their spinning, and only before those changes. The applier took 90, which is 0.7 of its core at the goal. Readers took 460 and
+the agents' carriers 430, which is seven cores between them. So a leader of eight cores can't also serve the reads. The same applier runs on every follower.
