@@ -14,13 +14,13 @@ namespace {
 Process* watched = nullptr;
 Runs* runs = nullptr;
 LocalVariable* label = nullptr;
+std::string& told = *new std::string;  // The label that the session has.
 Instant input_at = kNever;
 bool has_used_cluster = false;  // Since then. Most keys that a user presses are only echoed.
 
 // A run is one request, so it must end before the label changes. It may be lost there, and the variable with
 // it.
 void follow_label(bool in_reference) {
-  static std::string& told = *new std::string;
   if (label == nullptr || watched->is_forked()) return;
   if (!label->has_changed(watched->interpreter().symbols(), /*looks_again=*/!in_reference)) return;
   if (runs->is_open()) {
