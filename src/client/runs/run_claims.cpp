@@ -122,6 +122,7 @@ std::optional<Key> Run::State::busy_counter() const {
 }
 
 Run::Next Run::State::lose(Result cause) {
+  LARCH_CHECK(tries.lost < kMostTries && (stage == Stage::running || stage == Stage::committing));
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
   const bool was_behind = !is_for_lock && was_behind_at(cause.key);
   // The refusal has brought the news, and with no rival a claim would be a needless trip.
@@ -157,7 +158,11 @@ Run::Next Run::State::lose(Result cause) {
 Run::Next Run::State::claim(Result cause) {
   stage = Stage::claiming;
   tries.has_turn = true;
-  return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
+  Claim next = claim_for_next_try();
+  LARCH_CHECK(next.hold > 0s);  // Or the leader would take it for an addition to a turn.
+  LARCH_CHECK(next.locks.size() <= kMaxClaimedLocks && next.forecasts.size() <= kMaxForecasts);
+  LARCH_CHECK(next.reads.size() <= kMaxClaimedSpans && next.writes.size() <= kMaxClaimedSpans);
+  return {Step::try_again, {Read(std::move(next))}, std::move(cause)};
 }
 
 void Run::on_claimed(const Result& answer) {

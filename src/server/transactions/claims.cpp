@@ -41,7 +41,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     ++counters_.refusals;
     return answer(turn, Status::retry);
   }
-  claims_[session] = ticket;
+  LARCH_CHECK(claims_.emplace(session, ticket).second);
   probes_.begin(last_poll_, session, claim);
   Entry entry = entry_for(ticket, std::move(turn));
   entry.latest_end = latest_end;
@@ -145,7 +145,8 @@ void Claims::join_line(Entry& entry) {
 
 void Claims::step_out(Entry& entry) {
   lobbies_are_due_ = lobbies_are_due_ || entry.door || (entry.is_in_line && !lobbies_.empty());
-  if (const auto door = std::exchange(entry.door, {})) lobbies_.at(*door).erase(entry.ticket);
+  if (const auto door = std::exchange(entry.door, {}))
+    LARCH_CHECK(lobbies_.at(*door).erase(entry.ticket) == 1);
   if (!std::exchange(entry.is_in_line, false)) return;
   line_.erase(entry);
   if (entry.stage != Stage::waiting) return;
@@ -178,13 +179,17 @@ void Claims::remove(Ticket ticket) {
   entries_.erase(ticket);
   LARCH_CHECK(!entries_.empty() ||
               (bytes_ == 0 && deadlines_.empty() && awaited_holders_.empty() && line_.empty()));
+  LARCH_CHECK(!claims_.empty() ||
+              (paused_ == 0 && awaiting_locks_.empty() && committing_.empty() && long_turns_.empty()));
+  LARCH_CHECK(entries_.size() == claims_.size() + held_requests_.size());
   remove_doomed(doomed);
 }
 
 // New turns then start at once, on the true values.
 void Claims::remove_doomed(const std::vector<SessionId>& sessions) {
   for (const SessionId session : sessions) {
-    LARCH_CHECK(entries_.at(claims_.at(session)).flows);
+    const Entry& entry = entries_.at(claims_.at(session));
+    LARCH_CHECK(entry.flows && entry.order != 0);
     if (held_requests_.contains(session)) woken_.push_back(session);
     remove(claims_.at(session));
   }
@@ -202,7 +207,8 @@ void Claims::wake_behind(Entry& entry) {
 }
 
 void Claims::set_deadline(Entry& entry, Instant deadline) {
-  deadlines_.erase({std::exchange(entry.deadline, deadline), entry.ticket});
+  const Instant earlier = std::exchange(entry.deadline, deadline);
+  LARCH_CHECK(earlier == kNever || deadlines_.erase({earlier, entry.ticket}) == 1);
   if (deadline != kNever) deadlines_.emplace(deadline, entry.ticket);
 }
 

@@ -118,7 +118,9 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
 void Claims::look_at(Instant now, Ticket ticket, std::vector<Turn>& turns) {
   Entry& entry = entries_.at(ticket);
   if (entry.stage != Stage::waiting || entry.door) return;
+  LARCH_CHECK(entry.is_in_line);
   entry.obstacle = obstacle_of(entry);
+  LARCH_CHECK(entry.obstacle != ticket);
   if (const Ticket obstacle = entry.obstacle) {
     entries_.at(obstacle).behind.push_back(ticket);
     if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(entry);

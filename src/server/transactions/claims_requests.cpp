@@ -177,6 +177,7 @@ void Claims::hurry(SessionId session) {
   const auto held = held_requests_.find(session);
   if (held == held_requests_.end()) return;
   Entry& entry = entries_.at(held->second);
+  LARCH_CHECK(!entry.is_claim());
   if (std::exchange(entry.stage, Stage::write) == Stage::write) return;
   set_deadline(entry, kNever);
   woken_.push_back(session);

@@ -29,6 +29,7 @@ std::vector<Span> footprint_of(const Commit& commit, std::vector<Span> writes) {
 
 Claims::Turn Claims::begin_turn(Instant now, Entry& entry) {
   LARCH_CHECK(entry.stage == Stage::waiting && entry.is_in_line && !entry.door);
+  LARCH_CHECK(entry.order == 0 && !entry.commit);
   ++counters_.claims;
   for (const Span& node : entry.forecast) overlaps_.on_waiting(node, false);
   Turn turn = std::move(entry.turn);
@@ -44,6 +45,10 @@ Claims::Turn Claims::begin_turn(Instant now, Entry& entry) {
   hold(entry);
   Overlaps::Start start = entry.flows ? overlaps_.begin(entry.session, entry.spans.reads, claim.forecasts)
                                       : overlaps_.begin(entry.session, {}, {});
+  for (const SessionId earlier : start.ahead) {
+    const Entry& its = entries_.at(claims_.at(earlier));
+    LARCH_CHECK(its.flows && its.order != 0 && its.order < entry.order);
+  }
   turn.is_early = !start.ahead.empty();
   turn.foreseen = std::move(start.foreseen);
   turn.place = entry.ticket.value;
@@ -62,7 +67,7 @@ void Claims::on_logged(const wire::Request& request, const std::vector<Span>& wr
   if (commit->parts == 0 && !entry.must_not_lose && merges_in(writes).empty()) return end(session);
   entry.commit = request.number;
   entry.footprint = footprint_of(*commit, writes);
-  committing_.insert(claims_.at(session));
+  LARCH_CHECK(committing_.insert(entry.ticket).second);
 }
 
 void Claims::on_merging(Instant now, const std::vector<Span>& merging) {
@@ -99,6 +104,7 @@ void Claims::on_reply(const wire::Reply& reply) {
   Entry& entry = entries_.at(found->second);
   if (entry.commit && reply.number >= entry.commit) return remove(found->second);
   if (entry.stage != Stage::paused || entry.lock != reply.number) return;
+  LARCH_CHECK(paused_ > 0);
   --paused_;
   hold(entry);
 }
@@ -184,6 +190,7 @@ void Claims::expire(Instant now) {
     const Ticket ticket = deadlines_.begin()->second;
     Entry& entry = entries_.at(ticket);
     const Stage stage = entry.stage;
+    LARCH_CHECK(stage != Stage::write && entry.deadline == deadlines_.begin()->first);
     if (stage == Stage::call || stage == Stage::waiting) {
       set_deadline(entry, kNever);
       if (stage == Stage::waiting) {

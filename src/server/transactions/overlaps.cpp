@@ -80,6 +80,7 @@ Overlaps::Start Overlaps::begin(SessionId session, const std::vector<Span>& read
     auto value = chain.empty() ? std::nullopt : forecast.applied_to(chain.back().value.value());
     turn.forecast.push_back({forecast.key, value.value_or("")});
     chain.push_back({session, std::move(value)});
+    LARCH_CHECK(chain.size() <= nodes_.at(forecast.key.bytes).claims);
   }
   start.ahead = turn.ahead;
   turns_.emplace(session, std::move(turn));
@@ -146,7 +147,7 @@ std::vector<SessionId> Overlaps::doom(std::vector<SessionId> sessions) {
     if (!turns_.contains(session)) continue;
     Turn turn = take(session);
     LARCH_CHECK(!turn.has_come_true && !turn.basis.empty());
-    doomed_[doomed.emplace_back(session)] = std::move(turn.basis);
+    LARCH_CHECK(doomed_.emplace(doomed.emplace_back(session), std::move(turn.basis)).second);
     sessions.insert(sessions.end(), turn.behind.begin(), turn.behind.end());
     for (Set& forecast : turn.forecast) narrowed.insert(std::move(forecast.key.bytes));
   }
