@@ -217,6 +217,7 @@ These twenty decisions shape the rest.
 - [An M process keeps a floor, and takes no lease](inputs-and-floors.md)
 - [A crowd keeps its runs](crowds-keep-their-runs.md)
 - [A slow turn is skipped, and a crowd waits in the claims](slow-turns.md)
+- [The leader says which counters are busy](busy-counters.md)
 - [Output waits in its run](output-in-runs.md)
 - [Files and routines that a run reads](inputs-of-runs.md)
 - [What an M process computes](m-computing.md)

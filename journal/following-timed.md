@@ -48,7 +48,7 @@ The host withheld 11, 9 and 0.5 s of processor time from the older runs, and 4, 
 | 120 sign-ons logged by time: p50, ms | 78, 67, 83 | 53, 54, 49 |
 | Their p99 | 192, 154, 636 | 72, 78, 64 |
 
-**Two medians are worse, and we have not established why.** Phone edits lost 15%, and every newer run was slower than every older one. Posting lost 27%, but its ranges overlap, and a run has only 500 records.
+**Two medians are worse.** [A later entry](busy-counters.md#three-losses-looked-into) looks into why. Phone edits lost 15%, and every newer run was slower than every older one. Posting lost 27%, but its ranges overlap, and a run has only 500 records.
 
 Of the [five losses of the last comparison](fewer-waits-timed.md), a view's p99 and an open's are won back. A view's p50, posting and the report are not.
 
