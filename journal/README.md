@@ -230,6 +230,7 @@ These twenty decisions shape the rest.
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
 - [Building in batches, and overlapping CI](build-and-ci-time.md)
+- [The size of `src`, and its assertions](size-and-assertions.md)
 - [The last check of 0.8.0's promises](last-check.md)
 - [A newcomer's trial of the manual](manual-trial.md)
 - [Second readings of the tests that 0.9.0 changed](second-readings.md)
