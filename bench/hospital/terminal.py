@@ -34,6 +34,7 @@ class Terminal:
         self.actions: list[Action] = []
         self._process, self._screen, self._keyboard = process, screen, keyboard
         self._spending = spending
+        self._is_on = True
 
     async def type(self, call: str, phase: str = "", token: str = "") -> Action:
         token = token or f"{self.name}-{len(self.actions) + 1}"
@@ -60,6 +61,9 @@ class Terminal:
         return self.actions[-1]
 
     def switch_off(self) -> None:
+        if not self._is_on:
+            return
+        self._is_on = False
         if self._spending:
             self._spending.settle()
         self._keyboard(b"\n")

@@ -133,6 +133,8 @@ class Run:
                                 self.options.breakdown))
                 users.append(User(terminal, number, self))
             yield users
+            for user in users:
+                user.terminal.switch_off()  # One after another, a thousand take minutes.
             for action in (action for user in users for action in user.terminal.actions):
                 action.part = self.options.part
                 self.log.actions.append(action)
