@@ -240,6 +240,18 @@ void Runs::set_deadline() {
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
+// Others may be waiting for such a lock. So its unlock is not to share the fate of the action's rest, which
+// may wait for reads, or for a turn behind those others.
+Instant Runs::lull() const {
+  if (!is_free()) return kNever;
+  return try_.frees_brief_lock ? try_.began : lulls_.due(ledger_.trip(), try_.answers);
+}
+
+void Runs::on_input() {
+  has_brief_lock_ = false;
+  process_.floor().on_input();
+}
+
 // Else a busy machine would cut runs under their locks, and each such holder would stop a crowd.
 bool Runs::excuse_idleness() {
   const Instant now = BootClock::now();
@@ -358,6 +370,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     // A transaction takes a checkpoint in any case.
     if (try_.transactions == 0 && !drill_.is_on() && !needs_no_commit)
       ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || (fell_due && !is_at_lull)), fell_due);
+    if (!try_.kept.empty()) has_brief_lock_ = true;
     advance_.on_handed_over();
     process_.check_holds({try_.kept.begin(), try_.kept.end()});
     if (try_.transactions > 0) advance_.forget_wants();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <set>
@@ -131,6 +132,7 @@ class Runs final : rewind::Owner, Speculation {
     Duration shortest_timeout = Duration::max();  // Of all its LOCKs that would have.
     std::vector<Key> only_tried;                  // By its LOCKs that would not.
     bool has_locked = false;
+    bool frees_brief_lock = false;
     bool has_acted = false;  // It has written, locked or unlocked.
     // Of the reads that it made below the floor, the first that a copy answered, or else the first.
     std::optional<Read> early_read;
@@ -140,7 +142,7 @@ class Runs final : rewind::Owner, Speculation {
   void must_settle(rewind::Cause cause, std::string_view what) override;
   bool allows_clock(bool is_input_shut_out) override;
   void after_barrier() override;
-  void on_input() override { process_.floor().on_input(); }
+  void on_input() override;
   void after_clock(int64_t second) override;
   Floor::Follow should_follow() override;
   void before_awaited_call() override;
@@ -166,7 +168,7 @@ class Runs final : rewind::Owner, Speculation {
   void leave_for_crowd();
   void order_input();
   bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
-  Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
+  Instant lull() const;
 
   // In runs_early.cpp.
   Process::When when_to_read();
@@ -209,6 +211,8 @@ class Runs final : rewind::Owner, Speculation {
   Owed owed_ = Owed::nothing;
   Try try_;
   bool holds_output_ = false;
+  // It has really taken a lock since its last input, which a run would have taken and freed in one instant.
+  std::atomic<bool> has_brief_lock_ = false;
   bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
   bool follows_run_ = false;        // No call has been awaited since.

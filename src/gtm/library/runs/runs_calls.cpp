@@ -177,6 +177,7 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
     if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
     cut("lock");
     timeout_ends_ = ends;
+    has_brief_lock_ = true;
     return std::nullopt;
   }
   if (timeout > 0s && !is_in_transaction_() && !lacking.names.empty()) {
@@ -212,7 +213,11 @@ bool Runs::unlock(const std::vector<Key>& names) {
     return false;
   }
   // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
-  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first_call();
+  for (const Key& name : names) {
+    if (try_.kept.erase(name) > 0) continue;
+    try_.has_changed |= !is_first_call();
+    try_.frees_brief_lock |= has_brief_lock_;
+  }
   after_spared_wait();
   return true;
 }
