@@ -23,7 +23,7 @@ class Door {
   static constexpr Duration kLongQueue = 20ms;
   static constexpr Duration kPause = 200ms;  // Between actions.
   static constexpr int kLongestAction = 64;  // In calls, so that batch jobs starve nobody.
-  static constexpr Duration kNewLock = 2s;   // An older one is somebody's chart, or marks a job as alive.
+  static constexpr Duration kNewLock = 5s;   // An older one is somebody's chart, or marks a job as alive.
   static constexpr size_t kFirstWindow = 64;
   static constexpr size_t kFewCalls = 8;  // So many are no queue, however slow they are.
 

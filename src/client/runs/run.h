@@ -109,7 +109,8 @@ class Run {
   // For a reading of the wall clock that follows a write, a lock call or a guess, and that shows only whole
   // ticks. True: the run will apply within this tick or not at all. It may first sleep through the tick's
   // last moments. False: end the run before the reading.
-  [[nodiscard]] bool take_reading(Duration tick);
+  // `holds_up_others`: it really has such a lock already, so one late try is enough.
+  [[nodiscard]] bool take_reading(Duration tick, bool holds_up_others = false);
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;

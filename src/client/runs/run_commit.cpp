@@ -29,7 +29,7 @@ bool ends_session(Status status) {
 
 }  // namespace
 
-bool Run::take_reading(Duration tick) {
+bool Run::take_reading(Duration tick, bool holds_up_others) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running && tick > 0s);
   // The steady clock first, so that a pause between the two makes the deadline early.
@@ -38,7 +38,8 @@ bool Run::take_reading(Duration tick) {
     return steady + tick - state.source.wall_clock() % tick;
   };
   Instant end = end_of_tick();
-  if (state.tries.late >= kMostLateness || 2 * state.margin_before(end) >= tick) return false;
+  if (state.tries.late >= (holds_up_others ? 1 : kMostLateness) || 2 * state.margin_before(end) >= tick)
+    return false;
   if (end >= state.now.deadline) return true;
   // That is quicker than a rewind, and than a trip.
   if (const Duration left = end - state.source.now();

@@ -297,7 +297,7 @@ bool Runs::allows_clock(bool is_input_shut_out) {
   if (!is_open()) return true;
   if (!is_input_shut_out && (!run_.is_ahead_of_facts() || planted(Bug::clock_ignores_assumptions)))
     return true;
-  if (owed_ != Owed::nothing || !run_.take_reading(clock_resolution())) return false;
+  if (owed_ != Owed::nothing || !run_.take_reading(clock_resolution(), has_brief_lock_)) return false;
   set_deadline();
   return true;
 }
