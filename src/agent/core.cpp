@@ -136,6 +136,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
+  if (copy_) copy_->set_thrifty(door_.held() > 0);
   while (std::optional<Door::Call> call = door_.take_due(now)) let_in(now, *std::move(call));
   // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
   if (subscriber_) poll_subscriber(now);

@@ -42,6 +42,7 @@ class Cache {
   std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session) {
     return fetcher_.fetch_ahead(now, session);
   }
+  void set_thrifty(bool is) { fetcher_.set_thrifty(is); }
   std::vector<wire::Reads> take_errands() { return fetcher_.take_errands(); }
   // Takes the Fill out, if there is one. Returns the grant that was kept for it.
   std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {

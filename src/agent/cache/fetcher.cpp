@@ -102,7 +102,7 @@ void Fetcher::on_first_read(Instant now, const wire::Credentials& session, cache
 
 void Fetcher::on_end_of_action(const wire::Credentials& session) {
   const fill::Pursuit report{.itinerary = travels_.finish(session.id)};
-  if (!report.itinerary) return;
+  if (!report.itinerary || is_thrifty_) return;
   LARCH_CHECK(holdings_.follows());
   wire::Reads& reads =
       errands_.emplace_back(own_reads(session, ++last_tag_, report.itinerary->missed.front()));

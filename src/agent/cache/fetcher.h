@@ -49,6 +49,7 @@ class Fetcher {
   void on_first_read(Instant now, const wire::Credentials& session, cache::Position position);
   void on_end_of_action(const wire::Credentials& session);
   // Itineraries to report, and fetches of what a server has foretold from others'.
+  void set_thrifty(bool is) { is_thrifty_ = is; }  // The servers are full, so it reports no itinerary.
   std::vector<wire::Reads> take_errands() { return std::exchange(errands_, {}); }
 
   // Whether a fetch that is on its way is likely to bring that position.
@@ -106,6 +107,7 @@ class Fetcher {
   absl::flat_hash_map<Exchange, Fetch> ahead_;
   AheadWindow window_;
   TravelLog travels_{holdings_, policy_};
+  bool is_thrifty_ = false;
   std::deque<std::pair<wire::Credentials, fill::Stop>> foretold_;  // Until the window has room.
   double packing_ = 1;  // A wide fill's bytes on the link, for each of its nodes', of late.
   std::vector<wire::Reads> errands_;
