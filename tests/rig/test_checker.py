@@ -172,9 +172,10 @@ def reopening_after(last_call):
     return [client.beats(0, 1).beats(16, 20).call(19, 19.1, "get /1"), Client().writes(0, 20)]
 
 
-def killed_reopener(end):
+def killed_reopener(end, second_cut="5 9"):
     client = gateway("gtm").event(0, "reopens").call(1, end, "lock exclusive /1 0").beats(0, 2)
-    return [client, Client().writes(0, 20), taker(15, outcome="lock_timeout")]
+    cuts = f"fault 0.5 6 - cut\nfault {second_cut} - cut\n"
+    return [client, Client().writes(0, 30), taker(20, outcome="lock_timeout"), cuts]
 
 
 # Each has a good history, and then one that differs from it in little and breaks the promise.
@@ -274,6 +275,7 @@ PAIRS = {
                                 [holder(), Client().writes(0, 20), taker(10, outcome="lock_timeout")],
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
     "lock kept on a reprieve": ("locks-come-free", killed_reopener(None), killed_reopener(1.1)),
+    "late grant kept": ("locks-come-free", killed_reopener(None), killed_reopener(None, "5 7")),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
     "lock kept after a timeout": ("locks-come-free", gave_up("lock_timeout"),

@@ -231,11 +231,18 @@ std::vector<Time> progress_of(const History& history) {
 }
 
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
-  const Time silent = std::min(session.abandoned, session.process->last_seen);
-  // It lives on reprieves, so its last lock call may be granted whenever that arrives.
+  Time silent = std::min(session.abandoned, session.process->last_seen);
+  // It lives on reprieves, so its last lock call may be granted for as long as faults can hold that back.
   if (session.process->reopens && !session.calls.empty() && session.calls.back().is("lock") &&
-      session.calls.back().unknown() && !surely_holds_lock(session, {silent, kForever}))
-    return session.told_expired;
+      session.calls.back().unknown() && !surely_holds_lock(session, {silent, kForever})) {
+    for (Time before = -1; before != silent;) {
+      before = silent;
+      const Time end = end_of_lease(history, session, silent, progress);
+      for (const Fault& fault : history.faults) {
+        if (fault.period.from <= end) silent = std::max(silent, fault.period.to);
+      }
+    }
+  }
   const Time told = may_be_ended_by_library(history, session)
                         ? end_of_lease(history, session, session.told_expired, progress)
                         : session.told_expired;
