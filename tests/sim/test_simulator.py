@@ -80,8 +80,6 @@ SYMPTOMS = {
     "ignore_input": "an answer of no instant",
     "take_earlier_request": "an answer of no instant",
     "reply_leaves_floor": "an answer of no instant",
-    "early_reads_need_no_news": "an answer of no instant",
-    "early_reads_outlast_copies": "an answer of no instant",
     "read_across_instants": "an answer of no instant",
     "renew_changed_reads": "not serial|an answer of no instant",
     "unlock_before_commit": "applied while another had its lock",
@@ -92,6 +90,8 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "early_reads_need_no_news": ("AViewThatTheNewsOvertakes", 'Which is: "old"'),
+    "early_reads_outlast_copies": ("NoCopyIsOlderThanAnEarlierAnswer", "an answer of no instant"),
     "read_when_deposed": ("ADeposedLeaderDoesNotCallASessionExpired", "was told expired"),
     "share_earlier_wish": ("ANeighboursEarlierRequestIsNotFresh", "an earlier request passed for fresh"),
     "answer_leaves_floor": ("NoCopyIsOlderThanAnEarlierAnswer", "half of a commit was seen"),
