@@ -179,7 +179,7 @@ Instant Subscriber::poll(Instant now) {
   }
   if (!is_open() && source && now >= subscribe_at_) subscribe(source);
   if (is_open() && wishes_.size() < kMostWishes) send_wish();
-  for (wire::Reads& errand : cache_.take_errands()) {
+  for (wire::Reads& errand : cache_.take_errands(now)) {
     if (is_open()) send(std::move(errand));
   }
   const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || !reading_.empty());

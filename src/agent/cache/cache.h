@@ -43,7 +43,7 @@ class Cache {
     return fetcher_.fetch_ahead(now, session);
   }
   void set_thrifty(bool is) { fetcher_.set_thrifty(is); }
-  std::vector<wire::Reads> take_errands() { return fetcher_.take_errands(); }
+  std::vector<wire::Reads> take_errands(Instant now) { return fetcher_.take_errands(now); }
   // Takes the Fill out, if there is one. Returns the grant that was kept for it.
   std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {
     return fetcher_.on_answers(now, answers);

@@ -25,6 +25,8 @@ constexpr Duration kShortestLeaseBesideRuns = 60s;
 constexpr int kRefillsPerShortLease = kMostUnreadRefills / 2;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
+constexpr size_t kMostUnreported = 8;
+constexpr Duration kLongestWaitForMiss = 250ms;
 constexpr size_t kMostGaps = 16;  // In a stop.
 
 Span subtree_at(const Key& key, size_t depth) {
@@ -74,6 +76,7 @@ void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   const Key record{std::string(ancestor_of(subject_of(reads.reads.front()).bytes, missed.place.depth + 1))};
   if (holdings_.follows()) {
     if (travels_.has_paused(now, reads.session.id)) on_end_of_action(reads.session);
+    missed_at_ = now;
     travels_.on_miss(now, reads.session.id, fetch.miss.position(), record);
   }
   if (!can_fetch(fetch.miss.position())) return;
@@ -91,6 +94,10 @@ void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
 void Fetcher::pursue(fill::Pursuit& pursuit, wire::Reads& reads) {
   pursuit.most_records = kMostRecordsForMiss;
   pursuit.budget = static_cast<uint32_t>(std::min(window_.size(), holdings_.largest_range()));
+  if (!unreported_.empty()) {
+    pursuit.itinerary = std::move(unreported_.front().second);
+    unreported_.pop_front();
+  }
   if (guide_.equip(pursuit) || holdings_.follows()) reads.fill.value().pursuit = codec::encode(pursuit);
 }
 
@@ -101,12 +108,22 @@ void Fetcher::on_first_read(Instant now, const wire::Credentials& session, cache
 }
 
 void Fetcher::on_end_of_action(const wire::Credentials& session) {
-  const fill::Pursuit report{.itinerary = travels_.finish(session.id)};
-  if (!report.itinerary || is_thrifty_) return;
-  LARCH_CHECK(holdings_.follows());
-  wire::Reads& reads =
-      errands_.emplace_back(own_reads(session, ++last_tag_, report.itinerary->missed.front()));
-  reads.fill = {.pursuit = codec::encode(report)};
+  std::optional<fill::Itinerary> itinerary = travels_.finish(session.id);
+  if (!itinerary) return;
+  LARCH_CHECK(holdings_.follows() && unreported_.size() <= kMostUnreported);
+  if (unreported_.size() == kMostUnreported) unreported_.pop_front();
+  unreported_.emplace_back(session, *std::move(itinerary));
+}
+
+// An itinerary rides on the next miss, so that a busy server gets no message more. An idle agent sends it.
+std::vector<wire::Reads> Fetcher::take_errands(Instant now) {
+  if (!unreported_.empty() && !is_thrifty_ && !busy() && now > missed_at_ + kLongestWaitForMiss) {
+    auto& [session, itinerary] = unreported_.front();
+    wire::Reads& reads = errands_.emplace_back(own_reads(session, ++last_tag_, itinerary.missed.front()));
+    reads.fill = {.pursuit = codec::encode(fill::Pursuit{.itinerary = std::move(itinerary)})};
+    unreported_.pop_front();
+  }
+  return std::exchange(errands_, {});
 }
 
 // Each part of it that is neither held nor on its way. False if the window is full.
@@ -552,6 +569,7 @@ void Fetcher::clear() {
   window_ = {};
   holes_.clear();
   foretold_.clear();
+  unreported_.clear();
   errands_.clear();
 }
 

@@ -48,9 +48,9 @@ class Fetcher {
 
   void on_first_read(Instant now, const wire::Credentials& session, cache::Position position);
   void on_end_of_action(const wire::Credentials& session);
+  void set_thrifty(bool is) { is_thrifty_ = is; }  // The servers are full, so no itinerary goes alone.
   // Itineraries to report, and fetches of what a server has foretold from others'.
-  void set_thrifty(bool is) { is_thrifty_ = is; }  // The servers are full, so it reports no itinerary.
-  std::vector<wire::Reads> take_errands() { return std::exchange(errands_, {}); }
+  std::vector<wire::Reads> take_errands(Instant now);
 
   // Whether a fetch that is on its way is likely to bring that position.
   bool awaits_record(cache::Position position) const;
@@ -110,6 +110,8 @@ class Fetcher {
   bool is_thrifty_ = false;
   std::deque<std::pair<wire::Credentials, fill::Stop>> foretold_;  // Until the window has room.
   double packing_ = 1;  // A wide fill's bytes on the link, for each of its nodes', of late.
+  std::deque<std::pair<wire::Credentials, fill::Itinerary>> unreported_;
+  Instant missed_at_;
   std::vector<wire::Reads> errands_;
   std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
   wire::ReadsId last_tag_;
