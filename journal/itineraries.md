@@ -36,8 +36,25 @@ The mix had 60 agents of three terminals, and 60 actions a second for 20 s. Thes
 The three worst saves on the left waited 40 times or more. We think that they read behind a wide fill that the load had made slow, which a quiet machine would not show.
 What is left is the first miss, the wait for the rest, and keys of the action's own, such as its clinic's diary.
 
+## Times
+
+One build ran alternately with and without reports, on 32 cores: 60 agents of two terminals, 130 actions a second for 11 s, and about 510 saves. Answers were not checked. Reports then went as messages of their own.
+The host withheld 37 to 205 s of processor time from the first three runs, which are in brackets, and the first of them timed out. A quiet trip took 2.9 ms.
+
+| | Without | With |
+|---|---:|---:|
+| A save's p50, ms | (22), 19 | (69), 17, 16 |
+| Its p90 | (49), 42 | (156), 33, 31 |
+| Its p99 | (118), 87 | (253), 57, 61 |
+| A view's p99 | (29), 21 | (96), 20, 18 |
+| The slowest 1% of saves, mean ms: misses | (69), 45 | (102), 17, 23 |
+| Computing | (40), 39 | (69), 35, 37 |
+
+So a save's p99 fell from 30 trips to 21, against only one quiet run. **The goal of ten is missed.** The slowest saves are now the largest, and [their computing](m-computing.md#a-cold-process) alone is twelve trips.
+
 ## What failed
 
+- **A message for each report.** An action that read four cold charts sent one, and three stories of [an overload](overload.md) failed. A report now rides on the agent's next miss, and goes alone only after 250 ms without one. The rush of sign-ons then went from 8.4 a second to 15.8. It had been 10.0 with no itineraries.
 - **Leaving to a miss what the window had no room for.** The first version was slower than none. A dictionary's stops were too large and never came, while its small ones cut it into fragments, so that no wide fill could come either. Stops now queue, and are counted at their size on the link.
 - **Counting slow reads in the run log.** On a busy machine a local answer takes as long as a trip, and two runs showed no gain that was there.
 
