@@ -177,6 +177,7 @@ TEST_P(Overload, ACrowdAtALockKeepsOutNeitherItsHolderNorOthers) {
   std::vector<Mumps*> jobs;
   for (size_t each = 0; each < 3 * agent::Door::kFirstWindow; ++each) jobs.push_back(&job_at(0));
   std::vector<Pending> crowd;
+  crowd.reserve(jobs.size());
   for (Mumps* job : jobs) {
     crowd.push_back(launch(*job, [&](Mumps& m) {
       m.lock({chart});
