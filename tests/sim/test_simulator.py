@@ -68,7 +68,6 @@ SYMPTOMS = {
     "clock_passes_writes": "has a late write",
     "clock_passes_transaction": "has a late write",
     "give_up_sent_writes": "was rewound, though",
-    "keep_given_up_locks": "wrong locks",
     "keep_locks_in_advance": "wrong locks",
     "keep_rolled_back_locks": "wrong locks",
     "keep_rewound_output": "wrong output",
@@ -90,6 +89,7 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "keep_given_up_locks": ("GivenUpRun.LeavesNoLockBehind", "wrong locks"),
     "early_reads_need_no_news": ("AViewThatTheNewsOvertakes", 'Which is: "old"'),
     "early_reads_outlast_copies": ("NoCopyIsOlderThanAnEarlierAnswer", "an answer of no instant"),
     "read_when_deposed": ("ADeposedLeaderDoesNotCallASessionExpired", "was told expired"),
