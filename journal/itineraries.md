@@ -65,3 +65,9 @@ A run with no lock and 128 writes now ends at the third miss after it has steppe
 
 **A short cold one** had lost 22%. Its rule spent all its credit on running ahead, in fetches of four, and never had the surplus that hands records over. So the process asked its agent for each of 500 records, where 0.9.0 asked 55 times. Those calls then used up the run's time, which cost a commit and a miss more.
 Now a reader who has skipped nothing for eight steps needs no credit, and it asks 47 times. It still waits for two reads of its own scratch root and one more commit, which 0.9.0 did not.
+
+| `bench/m_reports.py`, ms: single runs on a busy machine | 0.9.0 | Before | After all three changes |
+|---|---:|---:|---:|
+| 1,000 records sorted in scratch | 485, 479 | 997, 596 | 140, 183 |
+| 2,000 along a list | 138 | 220 | 117 |
+| The same, printing each | 223 | 370 | 295 |
