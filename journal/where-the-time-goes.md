@@ -212,3 +212,5 @@ No load that we tried holds a save's p99 within 100 ms. Not run: 20,000 processe
 
 **The questions,** for three 8-core servers and twenty 8-core machines: do 20,000 sign on within 15 s, does twice the capacity leave the peak carried, and what does the leader's death then cost?
 One machine can't say. It holds about 2,000 such processes beside its other work, and they then starve the servers.
+Then, for 300 one-core machines: do 6,000 sign on within 5 s? A door's window is an agent's own, so many small agents are another case.
+For the release, on the same two clusters: which load holds each p99 within 100 ms, what is carried for five minutes, and what do 1,000 agents, or data ten times memory, change?
