@@ -131,6 +131,7 @@ These twenty decisions shape the rest.
 - [One memory of writes, and no second thread in a commit's way](one-memory-of-writes.md)
 - [Less work for each action on the leader's core thread](the-core-thread-again.md)
 - [Why overload outlasted its cause](overload.md)
+- [A door in the agent, and no real lock for slowness](a-door-in-the-agent.md)
 - [A cache is a copy as of one position, from any server](news-from-any-server.md)
 - [Stewards: followers owned their agents' ranges](stewards.md)
 

@@ -1,7 +1,7 @@
 # Why overload outlasted its cause
 
 **Problem.** Offered twice its capacity, or starved for ten seconds, a cluster should stay near its peak, and recover within seconds.
-Once saves stayed above 20 s for two minutes. **Recovery is mended in the simulator, but only 45% of the peak is carried meanwhile.**
+Once saves stayed above 20 s for two minutes. This first part mended recovery in the simulator, but carried only 45% of the peak meanwhile. [The second](a-door-in-the-agent.md) has the door that stands.
 
 **With real M,** 1,200 terminals on four shared cores fell from 270 actions a second to under 50 in a surge, and had not recovered 20 s after it.
 In another such run, 57,000 runs ended at their time limit, for 7,000 that ended at an input. The host's load was 67 to 94, so these show only the shape.

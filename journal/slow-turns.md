@@ -2,7 +2,7 @@
 
 **Problem.** On twenty machines, at 1,000 actions a second, a save's p99 was 587 ms with idle clients. Commits went in the order of their turns, so one stalled process held up all who shared a header with it. And 20,000 sign-ons collapsed into the header lock's queue.
 
-**The first is much better. The second is not cured.**
+**The first is much better. The second needed [a door](a-door-in-the-agent.md) too.**
 
 ## The model, and its roofline
 
