@@ -9,7 +9,7 @@ import signal
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from random import Random
 
@@ -122,6 +122,10 @@ def freeze_agent(cluster, progress):
     cluster.agents[1].resume()
 
 
+def stay_calm(cluster, progress):
+    pass
+
+
 def contend_and_replay(cluster, make_directory, faults):
     with_them = [with_runs(make_directory, 0), with_runs(make_directory, 1),
                  with_runs(make_directory, 1, **drill(2))]
@@ -146,7 +150,7 @@ def contend_and_replay(cluster, make_directory, faults):
                 progress()
         finally:
             stop.set()
-        for user in users:
+        for user in as_completed(users):  # The first to fail may leave the others stuck.
             user.result()
     assert {turn.file for turn in turns} == set(FILES)
     assert not cluster.listing("locks", "^File")
@@ -165,13 +169,13 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("bug, symptom", [
-    ("trust_guesses", "two had one turn|Utorn|Ubackwards|GVUNDEF|time went back"),
-    ("rewind_hides_clock", "time went back|Ubackwards"),
-    ("clock_ignores_assumptions", "time went back|Ubackwards")])
-def test_a_planted_bug_is_caught(request, monkeypatch, bug, symptom):
+@pytest.mark.parametrize("bug, fault, symptom", [
+    # A warm cache seldom guesses.
+    ("trust_guesses", crash_agent, "two had one turn|Utorn|Upassed|Ubackwards|GVUNDEF|time went back"),
+    ("rewind_hides_clock", stay_calm, "time went back|Ubackwards"),
+    ("clock_ignores_assumptions", stay_calm, "time went back|Ubackwards")])
+def test_a_planted_bug_is_caught(request, monkeypatch, bug, fault, symptom):
     monkeypatch.setenv("LARCH_PLANT", bug)
     cluster, make_directory = map(request.getfixturevalue, ["cluster", "make_directory"])
     with pytest.raises(AssertionError, match=symptom):
-        contend_and_replay(cluster, functools.partial(make_directory, LARCH_PLANT=bug),
-                           [lambda *calm: None] * 50)
+        contend_and_replay(cluster, functools.partial(make_directory, LARCH_PLANT=bug), [fault] * 50)

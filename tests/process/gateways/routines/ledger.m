@@ -46,8 +46,9 @@ flag    ; With no lock: of two who raise their flags, at least one sees the othe
         if $order(^Flag(me))="",$order(^Flag(me),-1)="" do turn(4)
         kill ^Flag(me)
         quit
-queue   new place set place=$increment(^Place)
-        for  quit:$get(^Served)+1=place  hang:seed#4 .001
+queue   new place,served set place=$increment(^Place)
+        for  set served=$get(^Served) quit:served+1'<place  hang:seed#4 .001
+        set:served+1>place $ecode=",Upassed,"
         do turn(5) set ^Served=place
         quit
         ;
