@@ -230,6 +230,7 @@ These twenty decisions shape the rest.
 - [Simulating the M library](simulating-the-m-library.md)
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
+- [A soak of the hospital](soak-of-the-hospital.md)
 - [Building in batches, and overlapping CI](build-and-ci-time.md)
 - [The size of `src`, and its assertions](size-and-assertions.md)
 - [The last check of 0.8.0's promises](last-check.md)
