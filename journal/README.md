@@ -232,6 +232,7 @@ These twenty decisions shape the rest.
 - [The soak](soak.md)
 - [A soak of the hospital](soak-of-the-hospital.md)
 - [Building in batches, and overlapping CI](build-and-ci-time.md)
+- [Tests that depend on chance](tests-that-depend-on-chance.md)
 - [The size of `src`, and its assertions](size-and-assertions.md)
 - [The last check of 0.8.0's promises](last-check.md)
 - [A newcomer's trial of the manual](manual-trial.md)
@@ -246,6 +247,7 @@ These twenty decisions shape the rest.
 - [The clinic workload, and how peers are compared](clinic-workload.md)
 - [How the benchmarks work](benchmark-methods.md)
 - [0.8.0 beside 0.7.0, the first version and the peers](side-by-side.md)
+- [0.10.0 beside ZooKeeper and PostgreSQL](peers-0.10.0.md)
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
 - [What 0.10.0 costs](cost-of-0.10.0.md)
 - [What fewer waits gain and cost](fewer-waits-timed.md)

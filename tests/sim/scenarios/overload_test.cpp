@@ -151,7 +151,7 @@ TEST_P(Overload, AllSignOnAtOnce) {
   const Figures rush = sign_on_together();
   RecordProperty(
       "rush", fmt::format("{:.1f}/s, {:.2f} commits, {:.2f} awaited", rush.rate, rush.commits, rush.awaited));
-  EXPECT_GT(rush.rate, kPeak / 6);
+  EXPECT_GT(rush.rate, kPeak / 5);
   EXPECT_EQ(rush.awaited, 0);
 }
 
