@@ -42,6 +42,7 @@ void Itineraries::add(fill::Itinerary itinerary) {
 }
 
 std::vector<fill::Stop> Itineraries::after(const Key& missed, const RightsPtr& rights) {
+  if (rights && !rights->may_read(missed)) return {};  // The stops would show where its pointers lead.
   const uint64_t record = hash_of_record(missed);
   std::unique_lock lock(mutex_);
   Slot& slot = slots_[record % slots_.size()];

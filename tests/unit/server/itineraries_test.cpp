@@ -26,6 +26,12 @@ TEST_F(KeptItineraries, OneNeverAgreesWithItself) {
   EXPECT_EQ(kept.after(missed, nullptr).front().span, stop(2).span);
 }
 
+TEST_F(KeptItineraries, NothingIsToldOfWhatFollowsAHiddenRecord) {
+  add_twice({{missed}, {stop(1)}});
+  EXPECT_EQ(kept.after(missed, Rights::parse("read ^FILE,^TABLE")).size(), 1);
+  EXPECT_TRUE(kept.after(missed, Rights::parse("read ^TABLE")).empty());
+}
+
 TEST_F(KeptItineraries, MalformedOnesAreIgnored) {
   add_twice({{missed}, {stop(2), stop(1)}});
   add_twice({{missed}, {stop(1), stop(1)}});
