@@ -21,7 +21,7 @@ That was before agents kept an overload's queue. I didn't repeat either with it.
 
 ## The third
 
-It ran 7c8b1dc4, also from before that queue, with `--direct`, so without partitions. It had 52 minutes, since the first two had used the rest of the hour. It carried 129 actions a second through 239 faults, four of them outages of all servers for 20 to 29 s. No terminal lost its session or saw an error, and the longest wait was 37 s. The replay that checks its 403,000 actions' answers had not ended when this was written.
+It ran 7c8b1dc4, also from before that queue, with `--direct`, so without partitions. It had 52 minutes, since the first two had used the rest of the hour. It carried 129 actions a second through 239 faults, four of them outages of all servers for 20 to 29 s. No terminal lost its session or saw an error, and the longest wait was 37 s. Every answer of its 403,000 actions was right, and the feed's copy, every server and a restore equalled the database.
 
 | In each quarter of the 39 steady minutes | 1 | 2 | 3 | 4 |
 |---|---:|---:|---:|---:|
@@ -36,7 +36,7 @@ It ran 7c8b1dc4, also from before that queue, with `--direct`, so without partit
 
 Waits rose with the machine's load, and a save's median was 11 to 42 ms again in the last storm, but for just after an outage.
 
-**Memory did not all level off.** Agents' caches filled only at minute 38, and their private memory then stopped. The leader's was still rising by about 2 MB a minute. It followed the count of agents' ranges, which reached 943,000, but I didn't profile it. The largest M process was still growing too.
+**Memory did not all level off.** The soak's own test found 202 of 678 figures still rising. Agents' caches filled only at minute 38, and their private memory then stopped. The leader's was still rising by about 2 MB a minute. It followed the count of agents' ranges, which reached 943,000, but I didn't profile it. The largest M process was still growing too.
 
 ## A later build
 
