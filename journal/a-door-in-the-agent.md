@@ -32,9 +32,9 @@ Rule 3's first half took the longest save behind a one-second holder of an inner
 
 - **The door alone, with real M on one crowded machine:** 19 of 2,000 in 25 s, against 44 without. The holder's first commit had taken a second, so it took its link for slow.
 - **Trusting a process's commits once it had made eight.** On machines whose hosts withheld half of their cores, all eight were slow. Three such machines supplied real holders, who stopped the other seventeen: 1,125 signed on in 34 s. The leader's disk had also stalled for 7 s.
-- **Thirty-two late tries for everybody.** One run stood at 569 for 33 s, and then made one a second. We gave the machines back without its logs. That length suggests a real holder that was late 32 times, hence rule 3's second half. The four runs since did not stall, but none is known to have met that case.
+- **Thirty-two late tries for everybody.** One run stood at 569 for 33 s, and then made one a second. We gave the machines back without its logs. That length suggests a real holder that was late 32 times, hence rule 3's second half. The six runs of 20,000 since did not stall, but none is known to have met that case.
 - **Messages that the door doesn't see.** When each action also sent a report of its itinerary, three of these stories failed.
-- We blamed the leader for the slow sign-ons. Once the collapse was gone it had room, and the limit was the clients' processors and the header's line.
+- We blamed the leader for the slow sign-ons. Once the collapse was gone it had room, and the limit seems to be the header's line, with starved clients in it.
 
 ## What stands
 

@@ -200,7 +200,7 @@ At that load a save's p99 had been 1,285 ms. Both runs passed their checks. We c
 
 The longest action took 7.0 s. The load is near the leader's limit, so the second's backlog drains slowly, and saves at busy headers drain last.
 
-### What stands in the way now
+### What stood in the way then
 
 1. **Nothing holds new work back.** 20,000 cold sign-ons push a trip to about a second. Runs then miss their second, and end at the clock with the header really locked. Every 3 s all the others time out and try again, which keeps the leader full. Each of three fixes to the claims removed one loop and left this one. The same excess slows the recovery from a failover. The door in the agent, f6379c16, is the rule to try.
 2. **The leader's core thread** is nearly full at 2,000 actions a second on these hosts. Its profile is flat, with claims the largest part. Followers now take reads, but by estimate those were under a fifth of it.
@@ -214,3 +214,70 @@ No load that we tried holds a save's p99 within 100 ms. Not run: 20,000 processe
 One machine can't say. It holds about 2,000 such processes beside its other work, and they then starve the servers.
 Then, for 300 one-core machines: do 6,000 sign on within 5 s? A door's window is an agent's own, so many small agents are another case.
 For the release, on the same two clusters: which load holds each p99 within 100 ms, what is carried for five minutes, and what do 1,000 agents, or data ten times memory, change?
+
+### On the way
+
+[The door's entry](a-door-in-the-agent.md) has the rules. These are all the runs of 20,000 sign-ons before the release's code. None was checked.
+
+| Code | Patients | All had signed on after |
+|---|---:|---|
+| The door, and a first cure for lateness | 100,000 | Never: 1,125 in 34 s. The leader's disk stalled for 7 s. |
+| Links judged by pings | 100,000 | 48 s |
+| Waits that sleep, with all three servers | 100,000 | 37 s. After the leader's death, some saves at busy headers took 51 s. |
+| A holder's run ends at its unlock | 100,000 | Never: it stood at 569 for 33 s, and had 572 after 45 s |
+| A holder gets one late try | 20,000 | 17 s, on other hosts |
+| The same, with the header held for the first 5 s | 20,000 | 17 s |
+
+With the fourth of those and 5,000 processes, the leader's death at 1,818 actions a second delayed no action by over 1.4 s, though a jam of 5 s came 5 s later. That run passed its check. Offered 5,000 a second, they made about 3,200, while the host withheld 41% of the leader's cores. And 6,000 on 300 machines signed on in 14 s.
+
+### The release: fd408b7e
+
+Both runs began with three servers, and the leader was killed after 15 s. So five minutes follow with one server down. The table is of all 325 s. Every answer and the database passed their checks.
+
+| | Larkfield | A large site |
+|---|---:|---:|
+| Machines, M processes and patients | 300; 6,000; 20,000 | 20; 20,000; 100,000 |
+| Actions a second | 130 | 1,488 |
+| A trip, ms | 3.5 | 4.9 |
+| **All sign on:** the limit, s | 0.9 | 6.2 |
+| Half of the machines had finished; 90%; the last | 11; 14; **17** | 20; 30; **41** |
+| One sign-on, mean s: computing; missed reads; commits and claims | 0.02; 2.1; 6.3 | 0.03; 2.7; 12.8 |
+| **Three cold views each** | 3.0; 3.2; 4.2 | 4.7; 11; 13 |
+| **All sign off** | 0.6; 0.7; 0.9 | 2.3; 3.9; 4.5 |
+| **A view:** p50 and p99, ms (their limits) | 11, 31 (4.6, 13) | 25, 195 (6.2, 28) |
+| An open | 5.6, 22 (3.9, 12) | 16, 143 (5.5, 27) |
+| A save | 27, 99 (6.9, 19) | 53, 562 (8.6, 31) |
+| The three p99s of the last 300 s alone, ms | 30, 21, 95 | 174, 140, 400 |
+| Those in trips | 8.6, 6.0, 27 | 35, 29, 82 |
+| **The quickest 90% of saves,** mean ms: computing; missed reads; commits and claims | 10; 2; 14 | 12; 6; 38 |
+| The slowest 1% | 39; 52; 70 | 47; 197; 972 |
+| The leader's cores busy, of 8; its core thread, which spins | 2.6; 0.88 | 5.4; 0.93 |
+| Cores that the host withheld: the leader; the worst client | 0.2; 0.06 | 0.3; 4.4 |
+| **The leader's death:** the longest action, s | 0.7 | **8.2** |
+| The p99 was back after, s | 2 | 10 |
+
+At the large site one machine had 40% of the slowest views and 21% of the slowest saves. Visits and bookings, which share the busiest headers, were 58% of those saves.
+
+These runs had 20,000 processes, and one server down throughout. **They were not checked.** The first five rows are steps of 15 s in one run, with a trip of 8.3 ms, and the others took 20 s.
+
+| Offered | Begun a second | p99 of a view, an open and a save, ms | All signed on, s |
+|---|---:|---:|---:|
+| 300 | 282 | 104, 56, 219 | 35 |
+| 1,000 | 998 | 251, 76, 462 | |
+| 2,000 | 1,946 | 293, 105, 1,588 | |
+| 3,000 | 2,574 | 330, 285, 9,928 | |
+| 8,000 | 3,142 | 5,864, 2,258, 25,767 | |
+| 1,500, on 1,000 agents, 50 to a machine | 1,487 | 108, 75, 293 | 33 |
+| 1,500, with `memory` at 32 MiB and no page cache | 1,482 | 194, 147, 458 | 45 |
+
+That data is 350 MB as an extract, but only 140 MB in the store, and the hosts may cache the disks. Offered 8,000, the rate of answers sank from about 2,700 to 1,300 a second within the step, as ever more users waited for a save. The last save ended 23 s after the load. The lead did not move.
+
+**No load holds all three p99s within 100 ms at the large site,** not even 282 a second. Added replicas were not run.
+
+### What stands in the way
+
+1. **The lines at busy headers.** From about 2,000 actions a second they grow while views stay quick: at 2,574 a save's p99 was 30 times a view's. A sign-on spends 70 to 80% of its time in commits and claims. That line moved 2,000 a second on the best hosts, and 500 to 1,000 on the others.
+2. **Starved client machines.** A turn on one holds up the line, and hosts withheld up to half of some machines' cores. The door sees only the servers' queue.
+3. **The first seconds of a rush.** Fewer than 300 had signed on after 3 s in every run. We did not find out why.
+4. **A large site's failover** still leaves seconds of slow saves and views. It was 1.4 s with 5,000 processes. We have no logs that say why 20,000 differ.
+5. **A save's own computing** at Larkfield is 39 ms in the slowest 1%, which alone is 11 trips.
