@@ -252,6 +252,7 @@ These twenty decisions shape the rest.
 - [What 0.10.0 costs](cost-of-0.10.0.md)
 - [What fewer waits gain and cost](fewer-waits-timed.md)
 - [What following the log and skipped turns gain and cost](following-timed.md)
+- [0.10.0 as released, beside its last landing](the-release-timed.md)
 - [The clinic in M](m-clinic.md)
 - [A benchmark with the shape of VistA](hospital.md)
 - [Real VistA, by hand](real-vista.md)

@@ -285,3 +285,49 @@ Recording costs a saturated applier under a tenth of its rate. The clinic's wait
 
 A checkpoint or a rewind takes about 0.4 µs for each page that the program has changed of late (`bench/rewinding.py`, AMD EPYC, Linux 7.3). In VistA a checkpoint takes 250 µs.
 Before Linux 6.7, or where `userfaultfd` is forbidden, as in Docker by default, finding those pages adds 0.15 ms in VistA, and more in a larger process.
+
+## Against other systems, on 0.8.0
+
+The same C++ code drives ZooKeeper 3.8, PostgreSQL 18, etcd 3.5 and Valkey 9, which are tuned and have no TLS. All wait for two disks. Each row ran only the peer that is known to do it best.
+Larch ran six times, of which four were on hosts that kept its cores waiting. A * marks a peer's figure from such a host.
+
+| 2 ms apart | Larch, on a quiet host | Its worst run | Best peer |
+|---|---:|---:|---|
+| View: p99 ms | 4.1, 4.3 | 12 | ZooKeeper 654 |
+| Open: p99 ms | 4.3, 5.2 | 15 | ZooKeeper 587 |
+| Save, awaiting each call: p99 ms | 71, 73 | 180 | ZooKeeper 151 |
+| Save, with [deferred writes](../docs/performance.md#deferred-writes) | 16, 16 | 56 | PostgreSQL, pipelined, 46* |
+| Save from unmodified M, of 33 calls (three runs) | 17, 17 | 17 | |
+| Hand-overs/s of a hot lock | 205, 168 | 139 | PostgreSQL 91* |
+
+| With no added delay | Larch, on a quiet host | Its worst run | Best peer |
+|---|---:|---:|---|
+| Clinic requests/s, with a p99 within 5 ms | 403,000, 410,000 | 31,000 | ZooKeeper 93,000 |
+| Single reads and writes of hot records, likewise | 181,000, 125,000 | No load passed | ZooKeeper 86,000* |
+| Durable writes/s | 343,000, 323,000 | 149,000 | ZooKeeper 96,000* |
+| One durable set: p50 µs | 401, 410 | 2,064 | ZooKeeper 737* |
+| One cached get: p50 µs | 0.66, 0.64 | 1.1 | Valkey 80* |
+| Hand-overs/s of a hot lock | 1,547, 1,634 | 293 | PostgreSQL 587* |
+
+The fixes of 0.9.0 cost about 8% of those durable writes, and up to 19% where the servers have more cores. [The journal](cost-of-0.9.0.md) has the alternate runs.
+
+Larch wins least where no cache helps, and its spinning threads suffer on a host that is short of cores. Give servers 8 cores: with 4, floods of uncached reads and writes go 4 to 11% slower than on 0.7.0, and on a busy host one pair of runs differed by 20 to 47%.
+
+## Through each client, on 0.8.0
+
+Medians in ms, 2 ms from the servers.
+
+| | M | Python | C | C++ | `larch` |
+|---|---:|---:|---:|---:|---:|
+| A transaction of one node | 2.9 | 2.9 | 2.8 | 2.8 | |
+| Of 1,000 | 14 | 18 | 15 | 14 | |
+| Of 100,000 | 1,650 | 1,280 | 980 | 930 | |
+| Set 32 KiB | 5.5 | 5.6 | 5.8 | 5.6 | 25 |
+| Get it again | 0.08 | 0.09 | 0.02 | 0.06 | 19 |
+| Set 1 MiB | 25 | 25 | 23 | 25 | 51 |
+| Get it again, which no cache answers | 9.4 | 9.6 | 9.8 | 9.6 | 35 |
+| Load 100 nodes | 4.6 | 4.0 | 3.8 | 3.7 | 23 |
+| Read them from the feed | | 19 | | 19 | 28 |
+| Load 200,000 | 2,000 | 830 | 520 | 430 | 330 |
+| Read them from the feed | | 740 | | 230 | 910 |
+| Walk or extract them | 320 | 190 | 150 | 170 | 320 |
