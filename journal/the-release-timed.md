@@ -95,3 +95,18 @@ So on one machine leased clients have not lost their peak with the stewards. Sep
 
 The get's loss is 3% here, within the runs' spread. In profiles the agent's own work for one was about 1.5 µs in both releases, and the rest was the kernel's.
 One build's p50 has been from 6.5 to 8.1 µs in these comparisons, so we found no loss to mend.
+
+## Transactions
+
+fa647cbd ran `bench/transactions/transfers.py` three times, on a quiet machine. Our time limit cut off PostgreSQL's last row, and all of `bench/primitives/run.py`. The figures of 0.8.0 are from one run, on another machine.
+
+| Commits a second | 16 sessions | On 0.8.0 | 256 sessions | On 0.8.0 |
+|---|---:|---:|---:|---:|
+| Two gets and two sets | 1,805, 1,809, 1,794 | 2,040 | 15,932, 15,795, 16,178 | 17,200 |
+| With both gets sent together | 3,012, 2,889, 2,920 | 3,050 | 20,634, 19,423, 19,938 | 23,700 |
+| Two adds | 5,208, 4,826, 4,590 | 5,900 | 28,427, 30,634, 27,398 | 35,400 |
+| PostgreSQL, by statements | 928, 954, 937 | 980 | 5,386, 5,682, 6,632 | 6,680 |
+| In a procedure | 2,862, 2,788, 2,881 | 3,020 | 10,952, 9,300, 10,271 | 11,900 |
+| One `UPDATE` | 2,962, 2,936, 2,980 | 3,050 | | 12,400 |
+
+Larch's medians are 4 to 20% lower than then, and PostgreSQL's 3 to 15%. So the machine explains part of that, and we don't know how much. Eight machines made 1,002, 1,032 and 1,026 M transactions a second on one node.
