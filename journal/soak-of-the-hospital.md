@@ -41,3 +41,19 @@ Waits rose with the machine's load, and a save's median was 11 to 42 ms again in
 ## A later build
 
 cbed336f had six minutes with 1,000 terminals, through the proxies, with 25 faults of every kind. It carried 129 a second, and every answer was right.
+
+## The failed runs, repeated
+
+Another model repeated both on 35a7007c, which has the agents' queue, with the same seed, load, proxies and first nine minutes of faults. The load then ended. Each run was pinned to cores of its own, so four and five cores stand for the earlier 4.5. The outage lasted 24 s each time, and more faults followed it. Each row is one run.
+
+| Run | Before the outage | Actions a second after it, of 130 | Longest wait | Recovered |
+|---|---|---:|---:|---|
+| All share five cores (7.5 minutes) | Kept up | 146 | 81 s | Goodput in 15 s, and waits in 2 minutes |
+| All share four cores | Behind since a crash of all servers at 10 s, and down to 70 a second | 46 | 595 s | **No** |
+| The M processes have a share of their own, on five cores | Kept up | 99 | 378 s | **No**, in the four minutes of load that were left |
+
+As a control, 41bd865a on four cores fell to about 4 a second within 70 s, before that outage, and I ended it. So the collapse is milder now, but **a backlog can still outlast its cause.** With no new load or faults, the two bad runs finished only about 10 actions a second. The third row drained in 2.5 minutes, and the second had not after 3. I didn't find why. In the second, most lock waits were for two nodes of `^ZHPAT`.
+
+No terminal's screen showed an error when I last searched them, shortly before the end. The first row passed every final check: its answers, the feed's copy, every server and a restore. I ended the other two before theirs, so their answers went unchecked.
+
+The record of clients under faults was repeated on that build with a new seed, and 22 of its 23 jobs passed. In the other, a process still got right answers 25 s after `larch sessions end`. The test probably ended another session: it sought the process's id in every field of the listing, and a later run caught it matching an `age_ms`. The failed record can't prove that. A copy that matches only `process` passed 12 runs, six with that seed, and nobody else has reviewed it.
