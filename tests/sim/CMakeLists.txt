@@ -6,7 +6,7 @@ target_link_libraries(simulation PUBLIC test_support larch_admin larch_server la
 
 # The M library's logic, with m/ in place of its hooks and of all that it asks of the engine.
 set(library ${PROJECT_SOURCE_DIR}/src/gtm/library)
-file(GLOB sources CONFIGURE_DEPENDS m/*.cpp ${library}/process.cpp ${library}/floor.cpp
+file(GLOB sources CONFIGURE_DEPENDS m/*.cpp ${library}/process*.cpp ${library}/floor.cpp
      ${library}/locks/conversation.cpp
      ${library}/runs/*.cpp ${library}/transactions/*.cpp)
 list(FILTER sources EXCLUDE REGEX "(_hooks|/courier|/handlers|/long_turn|/time_limit).cpp$")

@@ -1,58 +1,24 @@
 #include "gtm/library/process.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
 #include <utility>
 
 #include "base/check.h"
-#include "gtm/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/host.h"
 #include "gtm/library/jobs/jobs.h"
-#include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/rewind/rewind.h"
-#include "tree/move_position.h"
 #include "tree/transaction/guesses.h"
 
 namespace larch::gtm {
 namespace {
 
-// Nearly every call is answered within the first wait, which therefore asks the kernel nothing.
-constexpr Duration kFirstWait = 10ms;
-constexpr Duration kLongestWait = 100ms;
-// Thousands may wait for one lock, and their looks would starve the agent. So a long wait dozes between them.
-constexpr Duration kWaitBeforeDozing = 2s;
-constexpr Duration kLongestDoze = 500ms;
 constexpr Duration kLongestGoodbye = 5s;
-// A failover or an agent's restart raises no error. By now it is an outage.
-constexpr Duration kLongestDelay = 10s;
-// In an outage, a lock call that is to end waits this long for its outcome.
-constexpr Duration kLongestCancel = 1s;
-// A lease counts from before the outage began, so it is in doubt up to this long before kLongestDelay is
-// over.
-constexpr Duration kLongestDoubt = 3s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
-
-// All the engine's timers share one alarm, and its signal doesn't end the client's wait.
-Duration time_to_next_look(Duration longest = kLongestWait) {
-  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < longest) return left;
-  const Duration left = time_to_alarm();
-  return left > 0s ? std::min<Duration>(left + 100us, longest) : longest;
-}
-
-Result interrupted() {
-  return Result::failure(Status::cancelled, "the wait for the cluster was interrupted");
-}
-
-Result not_granted(const LockWait& wait) {
-  return wait.has_timed_out() || wait.must_yield()
-             ? Result::failure(Status::lock_timeout, "the time ran out")
-             : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
-}
 
 // Only a small write goes by escrow.
 std::optional<std::vector<Span>> spans_if_small(const Command& command) {
@@ -61,11 +27,6 @@ std::optional<std::vector<Span>> spans_if_small(const Command& command) {
   const auto* commit = std::get_if<Commit>(&command);
   if (updates > kMostUpdates || (commit != nullptr ? commit->parts > 0 : updates == 0)) return std::nullopt;
   return spans_written(command);
-}
-
-Timeout time_left(const LockWait& wait) {
-  if (wait.deadline == kNever) return {};
-  return std::max(std::chrono::ceil<std::chrono::milliseconds>(wait.deadline - BootClock::now()), 1ms);
 }
 
 }  // namespace
@@ -122,13 +83,6 @@ Result Process::ask(const Read& read, const Condition& gives_up, When when) {
   // That kind is only about answers that it has had already.
   if (claim == nullptr || claim->unwritten.empty()) floor_.on_answer(*answer);
   return std::move(*answer);
-}
-
-std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_up) {
-  std::optional<Result> turn =
-      await_dozing(claim, gives_up, BootClock::now() + kLongestWait, kNever, /*ends_doze=*/true);
-  if (turn) floor_.on_turn(*turn);
-  return turn;
 }
 
 void Process::renew_floor() {
@@ -235,114 +189,8 @@ std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Co
   return result;
 }
 
-// A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
-bool Process::must_stop_waiting() const {
-  return interpreter_.event() != 0 && !interpreter_.has_job_interrupt();
-}
-
-Process::Condition Process::ends_read() const {
-  return [this, earliest = BootClock::now() + kLongestDelay] {
-    return must_stop_waiting() && BootClock::now() >= earliest;
-  };
-}
-
-// Failovers are only a delay, even if one follows another.
-bool Process::is_in_outage() {
-  const Instant now = BootClock::now();
-  doubted_since_ = session_->state() == SessionState::in_doubt ? std::min(doubted_since_, now) : kNever;
-  return now - kLongestDoubt >= doubted_since_;
-}
-
-Process::Condition Process::ends_lock(Condition is_over) {
-  return [this, is_over = std::move(is_over), last = kNever]() mutable {
-    if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
-    return is_in_outage() && BootClock::now() >= last;
-  };
-}
-
-// Not its timeout, which would tell the program that somebody has the lock.
-Process::Condition Process::breaks_off(const LockWait& wait) {
-  return ends_lock([this, &wait] { return wait.must_yield() || must_stop_waiting(); });
-}
-
-Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
-  before_awaited_call();
-  const auto must_end = [&] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
-  const Condition gives_up = breaks_off(wait);
-  for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
-    if (!settle(gives_up)) return interrupted();
-    const bool is_last = wait.has_timed_out();
-    bool over = must_end();
-    Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
-    if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
-    note_routine();
-    const Instant sent = before_request();
-    asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
-    const auto is_done = [&] {
-      if (!asking_) return true;
-      if (!over && (over = must_end())) session_->cancel_lock();
-      return gives_up();
-    };
-    std::optional<Result> result =
-        await_dozing(asking_->ticket, is_done, BootClock::now() + kWaitBeforeDozing, wait.deadline);
-    if (!asking_) continue;
-    if (!result) {
-      withdraw_lock();
-      return interrupted();
-    }
-    asking_.reset();
-    floor_.on_reply(*result);
-    floor_.on_fresh_reply(*result, sent);
-    const Status status = result->status;
-    if (status != Status::ok) floor_.on_input();  // Its timeout is a clock.
-    if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
-      return std::move(*result);
-    // The cluster may never have seen the call, and only it can say that the names are busy.
-    if (status == Status::cancelled && !is_last && wait.has_timed_out()) continue;
-    if (over || wait.has_timed_out()) return not_granted(wait);
-    if (status == Status::lock_timeout) continue;  // The engine's timer has yet to ring.
-    deadlocked_since = deadlocked_since.value_or(BootClock::now());
-    if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
-    sleep_for(gnp::kDeadlockRetry);
-  }
-}
-
-// It may have been granted. If not, the client drops the unlock.
-void Process::withdraw_lock() {
-  if (!asking_) return;
-  session_->cancel_lock(asking_->ticket.call());
-  abandoned_.push_back(std::move(asking_->ticket));
-  abandon(session_->start(std::move(asking_->undo)));
-  asking_.reset();
-}
-
-// They are held only if the session still is, and any read finds that out.
-Result Process::confirm_locks(const LockWait& wait) {
-  if (state() == SessionState::live) return {};
-  before_awaited_call();
-  const Condition gives_up = breaks_off(wait);
-  if (!settle(gives_up)) return interrupted();
-  Ticket ticket = session().start(Read(Get{kPositionNode}));
-  std::optional<Result> result = await_until(ticket, gives_up);
-  return result ? std::move(*result) : interrupted();
-}
-
 void Process::check_holds(const std::vector<Key>& names) const {
   if (!names.empty()) LARCH_CHECK(session_->holds_all(names) || !has_lasting_session());
-}
-
-void Process::pass_on_warning() {
-  if (abandoned_.empty()) session().cancel_lock();
-}
-
-void Process::give_back(const std::vector<Key>& names) {
-  for (auto part = names.begin(); part != names.end();) {
-    const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
-    Command unlock = Unlock{{std::exchange(part, end), end}};
-    if (abandoned_.empty() && session().try_execute(unlock)) continue;
-    abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
-  }
-  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify_on_loop([] {});
 }
 
 // Nobody will wait for it soon, so the client's thread has to send it.
@@ -371,39 +219,6 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
   std::optional<Result> result = await_result(ticket, gives_up);
   if (result) floor_.on_reply(*result, std::move(written));
   return result;
-}
-
-// It dozes only between those times, and only while the lease is sure, since an outage is told by the clock.
-std::optional<Result> Process::await_dozing(Ticket& ticket, const Condition& gives_up, Instant from,
-                                            Instant until, bool ends_doze) {
-  bool is_long = false;
-  const absl::Cleanup wake_watchdog = [&] {
-    if (is_long) rewind::on_long_wait(false);
-  };
-  for (Duration patience = kFirstWait;;) {
-    if (std::optional<Result> result = ticket.take(patience)) {
-      doubted_since_ = kNever;
-      return result;
-    }
-    rewind::on_long_wait(is_long = true);
-    if (is_told_to_stop()) {
-      session_->cancel_lock();
-      // The stop must be served before the program hears of this, so no transaction may hold it back.
-      if (speculation_ != nullptr) speculation_->while_waiting();
-      return Result::failure(Status::outcome_unknown, "the process is being stopped");
-    }
-    // The alarm may ring just after the handlers have run, and they may set another.
-    patience = time_to_next_look();
-    if (speculation_ != nullptr) speculation_->while_waiting();
-    run_postponed_handlers();
-    patience = std::min(patience, time_to_next_look());
-    if (gives_up && gives_up()) return std::nullopt;
-    const Instant now = BootClock::now();
-    if (now < from || now + kLongestDoze >= until || session_->state() != SessionState::live) continue;
-    if (!std::exchange(ends_doze, true)) ticket.notify_on_loop(end_doze);
-    doze(time_to_next_look(kLongestDoze));
-    patience = {};
-  }
 }
 
 void Process::free_locks_at_exit() {

@@ -139,6 +139,11 @@ class Process {
     Unlock undo;
   };
 
+  static constexpr Duration kLongestWait = 100ms;
+  // In an outage, a lock call that is to end waits this long for its outcome.
+  static constexpr Duration kLongestCancel = 1s;
+
+  static Result interrupted();
   void before_awaited_call() {
     if (speculation_ != nullptr) speculation_->before_awaited_call();
   }

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
-#include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
 namespace {
@@ -57,38 +56,6 @@ void Runs::enable(std::function<bool()> is_in_transaction) {
   is_in_transaction_ = std::move(is_in_transaction);
   rewind::set_owner(*this);
   process_.set_speculation(*this);
-}
-
-void Runs::before_lock() {
-  rewind::safe_point();
-  let_output_out_before_lock();
-  // Only here, since its arguments may have read nodes, and so begun a run.
-  const bool is_crowded = std::exchange(has_timed_out_in_crowd_, false) && !try_.has_acted;
-  if (is_open() && (++try_.lock_calls == cut_before_lock_ || is_crowded) && !is_in_transaction_())
-    rewind::output_barrier("lock");
-  if (pays() && should_begin()) begin(Mode::trying);
-}
-
-// An interrupt that is served in the wait would have the names worked out again.
-void Runs::before_lock_names() {
-  rewind::safe_point();
-  let_output_out_before_lock();
-  if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::output_barrier("lock");
-}
-
-bool Runs::join_run(int descriptor, std::string_view bytes) {
-  if (!output_.join_run(descriptor, bytes)) return false;
-  if (try_.has_locked || run_.lost_tries() > 0) lulls_.on_output();  // Else it holds nobody up.
-  set_deadline();
-  return true;
-}
-
-void Runs::let_output_out_before_lock() {
-  if (has_output() && !planted(Bug::lock_passes_output)) rewind::output_barrier("write");
-}
-
-void Runs::let_output_out() {
-  if (has_output()) cut("write");
 }
 
 // For each call that would otherwise be awaited.
@@ -285,13 +252,6 @@ void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
 }
 
-// An interrupt that came in the wait for earlier writes would have the names worked out again. Only once for
-// each run, and not for a deadline, which would make a busy batch job do its work twice.
-bool Runs::must_end_before_names(Cause cause) const {
-  return cause != Cause::deadline && cut_before_names_ == 0 && try_.has_changed && try_.lock_commands > 0 &&
-         is_among_lock_names() && !is_in_transaction_() && !drill_.dooms_try();
-}
-
 // The run applies later. So a reading that follows what it has done or assumed must still be true then.
 bool Runs::allows_clock(bool is_input_shut_out) {
   if (!is_open()) return true;
@@ -405,24 +365,6 @@ std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   if (!answer && !try_.kept.empty() && !planted(Bug::keep_given_up_locks))
     process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
   return answer;
-}
-
-// Else the transaction would be awaited, and hold its other locks for many trips.
-Run::Look Runs::look_at(const Lock& lock) {
-  std::optional<Command> test = run_.look_at(lock);
-  if (!test) return Run::Look::unclear;
-  const Instant began = BootClock::now();
-  const std::optional<Result> result = [&] {
-    const Tally::Wait wait(tally_);
-    return process_.exchange({*std::move(test)}, in_outage());
-  }();
-  try_.transaction_waited += BootClock::now() - began;
-  try_.overdue = "lock";  // The next transaction will probably have to be alone too.
-  if (!result) fall_back(1, "outage");
-  if (!result) return Run::Look::unclear;
-  // The next call for that name is to wait for a turn too.
-  const bool is_busy = result->status == Status::conflict && result->number == kLockIsTaken && result->flag;
-  return is_busy && !is_in_transaction_() ? Run::Look::busy : run_.on_looked(lock, *result);
 }
 
 void Runs::send(std::vector<larch::Call> calls) {

@@ -22,7 +22,6 @@ constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
 constexpr Duration kLatestInterrupt = 5s;
-constexpr Duration kNextLookAtScreen = 50ms;
 constexpr size_t kFallbacksOfTransaction = 3;
 
 }  // namespace
@@ -107,24 +106,6 @@ bool Runs::can_put_off(Cause cause) {
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && !try_.early_read && !advance_.has_any()) ||
          (age - try_.transaction_waited < kLongestTransaction && age < kLongestColdTransaction);
-}
-
-bool Runs::holds(int descriptor, std::string_view bytes) {
-  const SignalsPostponed postponed;
-  if (mode_ == Mode::idle) return output_.take_late(descriptor, bytes);
-  if (is_open()) return !is_in_transaction_() && join_run(descriptor, bytes);
-  if (!holds_output_ || !is_in_transaction_()) return false;
-  await_screen([&] { return output_.lacks_room(descriptor); });
-  if (!is_guarding() || !output_.take(descriptor, bytes)) return false;
-  rewind::set_deadline(output_.due());
-  return true;
-}
-
-// Where a write would block, this waits instead, and so keeps the checkpoint.
-void Runs::await_screen(const Process::Condition& is_paused) {
-  if (!is_paused()) return;
-  const OutputMayBlock blocked;
-  for (keep_guard_if_able(); is_guarding() && is_paused(); keep_guard_if_able()) doze(kNextLookAtScreen);
 }
 
 // In a wait, which a handler may be the one to end.
