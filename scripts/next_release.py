@@ -29,7 +29,7 @@ static const larch::cli::Subcommands kShout([](CLI::App& app) {
 # Each is a file, a pattern, and what replaces its first match.
 EDITS = [
     ("CMakeLists.txt", r"(project\(larch VERSION \d+)\.\d+", r"\1.99"),
-    ("src/base/release.h", r"kNewestFormat = 8", r"kNewestFormat = 9"),
+    ("src/base/release.h", r"kNewestFormat = 9", r"kNewestFormat = 10"),
 
     # A new version of the wire format, with a new message, which agents send to every server.
     ("src/wire/message.h", r"\\x04", r"\\x05"),
@@ -42,19 +42,19 @@ EDITS = [
 
     # A field in a closed record, which is logged and stored.
     ("src/wire/session_messages.h", r"(struct Owner \{.*?)(LARCH_ADDED_FIELDS\(.*?)\)",
-     r"\1Since<9, std::string> badge;\n\2, badge)"),
+     r"\1Since<10, std::string> badge;\n\2, badge)"),
     ("src/client/loop/core.cpp", r"options.owner->release = ",
      rf'options.owner->badge = {{"{MARK}"}};\n\g<0>'),
     ("src/daemon/listings.cpp", r'\{"release", ', r'{"badge", session.owner.badge.value}, \g<0>'),
 
     # A field in an open record, which is logged and deposited with each run and transaction.
     ("src/wire/commands.h", r"(struct Commit \{.*?)(LARCH_OPEN_FIELDS\(.*?)\)",
-     r"\1Since<9, std::string> label;\n\2, label)"),
+     r"\1Since<10, std::string> label;\n\2, label)"),
     ("src/wire/commands.cpp", r" in_parts\(Commit&& commit\) \{", rf'\g<0> commit.label = {{"{MARK}"}};'),
 
     # A command.
     ("src/wire/commands.h", r"(using Command =.*?)>;",
-     r"struct Shout { static constexpr unsigned kSince = 9; Key key; std::string text;"
+     r"struct Shout { static constexpr unsigned kSince = 10; Key key; std::string text;"
      r" LARCH_OPEN_FIELDS(key, text) };\n\1, Shout>;"),
     ("src/wire/commands.cpp", r" spans_written\(const Command& command\) \{",
      r"\g<0> if (const auto* shout = std::get_if<Shout>(&command)) return {Span::node(shout->key)};"),

@@ -9,7 +9,7 @@ namespace larch {
 
 // Older data is moved to this unasked. Any later format waits for `larch upgrade --confirm`.
 inline constexpr uint32_t kBaseFormat = 6;
-inline constexpr uint32_t kNewestFormat = 8;
+inline constexpr uint32_t kNewestFormat = 9;
 
 std::string_view this_release();  // Such as 0.8.0.
 

@@ -24,6 +24,7 @@ inline constexpr uint32_t kFormat5 = 5;
 inline constexpr uint32_t kFormat6 = 6;
 inline constexpr uint32_t kFormat7 = 7;
 inline constexpr uint32_t kFormat8 = 8;
+inline constexpr uint32_t kFormat9 = 9;
 using larch::kNewestFormat;
 // So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;

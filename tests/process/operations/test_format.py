@@ -7,8 +7,8 @@ def test_a_cluster_moves_to_the_newest_format_by_itself_and_a_newcomer_follows(c
     def formats():
         return [(server["counters"] or {}).get("format") for server in cluster.status()["servers"]]
 
-    wait_for(lambda: formats() == [8] * 3, what="format 8")
+    wait_for(lambda: formats() == [9] * 3, what="format 9")
     cluster.start_newcomer(4)
     cluster.admin("member", "add", 4)
-    wait_for(lambda: formats() == [8] * 4, what="format 8 on the newcomer")
+    wait_for(lambda: formats() == [9] * 4, what="format 9 on the newcomer")
     cluster.admin("verify")

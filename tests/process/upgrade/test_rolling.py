@@ -208,8 +208,8 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
 
         for process in [*servers, site.archiver, agents[0]]:
             site.move(process, new)
-        assert cluster.listing("upgrade")["format"] == 8
-        assert "now in format 9" in confirm(cluster, new).stdout
+        assert cluster.listing("upgrade")["format"] == 9
+        assert "now in format 10" in confirm(cluster, new).stdout
         assert shout(cluster, new).returncode == 0
         assert cluster.client("get", "^SHOUT", agent=1) == MARK + "!"
         assert "too old for this call" in shout(cluster, new, agent=1).stderr
@@ -366,7 +366,7 @@ def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(mak
     for words in [["--to"], ["--follow", "--to"]]:
         assert "install the newer" in cluster.admin("backup", *words, archiver.backups, check=False).stderr
 
-    assert "format 9" in restore("refused", old, "--at", "latest").stderr
+    assert "format 10" in restore("refused", old, "--at", "latest").stderr
     assert restore("by-old", old, "--at", before).returncode == 0
     assert restore("by-new", new, "--at", before).returncode == 0
     assert "format 6" in (folder / "by-new" / "server-1" / "identity").read_text()
