@@ -1,8 +1,8 @@
 // What a run or a guard does with the program's output.
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
-#include "gtm/library/guards/interrupts.h"
 #include "gtm/library/runs/runs.h"
+#include "gtm/library/transactions/long_turn.h"
 
 namespace larch::gtm {
 namespace {
