@@ -182,7 +182,7 @@ Instant Subscriber::poll(Instant now) {
   for (wire::Reads& errand : cache_.take_errands(now)) {
     if (is_open()) send(std::move(errand));
   }
-  const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || !reading_.empty());
+  const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || is_awaited());
   owed_since_ = is_owed ? std::min(owed_since_, now) : kNever;
 
   if (follows_ && (is_owed || !has_news_) && uplink_.attached())
@@ -209,8 +209,7 @@ void Subscriber::close() {
   has_news_ = false;
   owed_since_ = kNever;
   cache_.forget_fetches();
-  on_fetches_ended();
-  for (auto& [reader, reads] : std::exchange(reading_, {})) returned_.push_back(std::move(reads));
+  return_reads();
   // A wish that has been lost is made up for by a later one.
   if (answered_ < asked_) wanted_.fresh = asked_ + 1;
   wishes_.clear();
@@ -226,7 +225,13 @@ void Subscriber::stop_following() {
   cache_.revoke_all_copies();
   table_.set_position({});
   unpark();
-  LARCH_CHECK(parked_.empty());
+  return_reads();
+  LARCH_CHECK(!is_awaited());
+}
+
+void Subscriber::return_reads() {
+  for (auto& [reads, miss] : std::exchange(behind_fetches_, {})) returned_.push_back(std::move(reads));
+  for (auto& [reader, reads] : std::exchange(reading_, {})) returned_.push_back(std::move(reads));
 }
 
 // Once in a turn of the event loop, so that all who have asked in it share the message.

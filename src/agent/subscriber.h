@@ -50,9 +50,12 @@ class Subscriber {
 
   wire::Floor within_reason(wire::Floor floor) const;
   bool has_reached(const wire::Floor& floor) const;
+  // By any client. Each such wait has a deadline.
+  bool is_awaited() const { return !parked_.empty() || !behind_fetches_.empty() || !reading_.empty(); }
   void subscribe(wire::ConnectionId connection);
   void close();
   void stop_following();
+  void return_reads();  // Those that await the server's answers.
   void send_wish();
   void send_releases();
   void note_ended(const std::vector<SessionId>& sessions);

@@ -112,8 +112,8 @@ LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "gi
                           "unlock_before_commit", "time_lock_from_checkpoint", "await_slow_turn"]
 # Only M processes read without a lease.
 LEFT_TO_THE_SIMULATOR += ["ignore_input", "second_is_no_input", "trust_for_ever",
-                          "repeat_ignores_input", "take_earlier_request", "answer_leaves_floor",
-                          "reply_leaves_floor", "early_reads_need_no_news",
+                          "remember_past_input", "take_earlier_request", "answer_leaves_floor",
+                          "reply_leaves_floor", "stand_below_floor",
                           "early_reads_outlast_copies", "date_early_read_by_claim"]
 # These need agents that disagree about a slow leader, or slowness that follows the lead.
 LEFT_TO_THE_SIMULATOR += ["heed_one_agent", "forget_slow_leaders"]

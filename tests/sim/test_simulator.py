@@ -90,13 +90,13 @@ SYMPTOMS = {
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
     "keep_given_up_locks": ("GivenUpRun.LeavesNoLockBehind", "wrong locks"),
-    "early_reads_need_no_news": ("AViewThatTheNewsOvertakes", 'Which is: "old"'),
+    "stand_below_floor": ("AReadBeforeAGrantIsChecked", "the last holder's write was missed"),
     "early_reads_outlast_copies": ("NoCopyIsOlderThanAnEarlierAnswer", "an answer of no instant"),
     "read_when_deposed": ("ADeposedLeaderDoesNotCallASessionExpired", "was told expired"),
     "share_earlier_wish": ("ANeighboursEarlierRequestIsNotFresh", "an earlier request passed for fresh"),
     "answer_leaves_floor": ("NoCopyIsOlderThanAnEarlierAnswer", "half of a commit was seen"),
     "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
-    "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
+    "remember_past_input": ("NorDoesATurnsAnswerOutlastOne", "a turn's answer outlasted an input"),
     "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
     "date_early_read_by_claim": ("ATurnDoesNotVouchForEarlyReads", "not serial"),
     "time_lock_from_checkpoint": ("GiveUpOnAHolderWhenTheirTimeoutsEnd", "began before its LOCK"),

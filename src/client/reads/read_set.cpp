@@ -184,12 +184,6 @@ const Result* ReadSet::brought(const Read& read) const {
   return nullptr;
 }
 
-bool ReadSet::holds_here(Restamp restamp) const {
-  // A claim's answers may be older than a write that this session has been told of since.
-  if (try_.count <= 1 && !try_.has_repeats && try_.brought.empty() && try_.guesses.empty()) return true;
-  return copies_hold(restamp);
-}
-
 bool ReadSet::copies_hold(Restamp restamp) const {
   LARCH_CHECK(try_.from_copies <= try_.count);
   return try_.from_copies == try_.count &&

@@ -24,7 +24,6 @@ class ReadSet {
 
   // A checked read of live data, and the ok answer that the session or brought() gave, unchanged.
   void add(const Read& read, const Result& answer);
-  void on_repeat() { try_.has_repeats = true; }  // The program has been given one of those answers again.
   bool empty() const { return try_.count == 0; }
   size_t count() const { return try_.count; }
   // The answer that came with this try's claim, or that it has guessed. Ask here before the session.
@@ -51,8 +50,6 @@ class ReadSet {
   bool has_claimed(const Lock& lock) const;  // Whether this try's turn began with those names free.
   bool found_taken(const Lock& lock) const;  // Whether it began though one of them wasn't.
 
-  // Whether all the answers are known to have been true at one instant, without asking the cluster.
-  bool holds_here(Restamp restamp) const;
   bool copies_hold(Restamp restamp) const;  // Whether each came from a copy that is still in force.
   // Sets the commit's reads, proof and guesses. More reads may follow.
   void describe(Commit& commit, Restamp restamp);
@@ -100,7 +97,6 @@ class ReadSet {
     std::vector<Key> taken;
     std::vector<Read> more_questions;
     bool has_guessed_page = false;
-    bool has_repeats = false;
     ReadList first_reads;
     std::vector<uint16_t> their_copies;
     uint64_t hash = 0;  // Of their answers.

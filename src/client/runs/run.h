@@ -19,6 +19,7 @@ class RunSource {
   // As Transaction::Database: it may wait, fail or throw.
   virtual Result read(const Read& read) = 0;
   virtual LogPoint restamp(const Provenance& provenance) = 0;  // As AsyncSession::restamp.
+  virtual bool has_reached_floor() { return true; }            // See Transaction::stands_here.
   // Whether its cache has yet to hear of the last run's writes there, and a read that doesn't wait for that.
   virtual bool lacks_last_run(const Read& /*read*/) { return false; }
   virtual Result read_before_last_run(const Read& read) { return this->read(read); }
@@ -114,11 +115,9 @@ class Run {
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;
-  // An answer may be older than the program's last input. So the try ends with a commit, unless it has only
-  // read, and early_reads_stand() says so. Ask that once the copies have had fresh news.
-  void on_early_read();
+  void on_early_read();  // An answer may be older than the program's last input, which excuses one lost try.
   bool has_only_read() const;
-  bool early_reads_stand();
+  bool stands_here();              // Whether end() would now need no commit.
   bool is_ahead_of_facts() const;  // Whether any of that may have yet to become true.
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.

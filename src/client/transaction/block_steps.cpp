@@ -172,7 +172,7 @@ void Block::note_failed_levels(uint64_t from_step) {
 
 void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& ending, Send send) {
   const auto restamp = [this](const Provenance& of) { return session_.restamp(of); };
-  for (Command& check : transaction_.check_requests(restamp, turn)) {
+  for (Command& check : transaction_.check_requests(/*is_at_floor=*/true, restamp, turn)) {
     if (turn == Transaction::Turn::ended) has_claim_ = false;
     send(std::move(check), Ending::awaiting(ending, [this, ending, turn](Result verdict) {
            has_met_holder_ |= has_met_holder(verdict);
@@ -230,7 +230,8 @@ void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
       was_checked_before_timeout() && !transaction_.has_writes() && transaction_.expectations() == 0;
   try {
     if (!failure_ && !is_judged)
-      requests = transaction_.commit_requests([this](const Provenance& of) { return session_.restamp(of); });
+      requests = transaction_.commit_requests(/*is_at_floor=*/true,
+                                              [this](const Provenance& of) { return session_.restamp(of); });
   } catch (const Error& too_large) {
     failure_ = Result::failure(too_large.status(), too_large.what());
   }

@@ -160,8 +160,8 @@ Key Overlay::shown_child(const Key& parent, Key after, bool reverse) {
     if (child.empty() || shows_any(child, !jumps)) return child;
     const Span passed =
         reverse ? Span{child.bytes, rest.end} : Span{rest.begin, bounds::past_subtree(child.bytes)};
-    writes_.hide(passed);
-    if (&latest_ != &writes_) latest_.hide(passed);
+    writes_.on_seen_empty(passed);
+    if (&latest_ != &writes_) latest_.on_seen_empty(passed);
     after = std::move(child);
   }
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "client/transaction/overlay.h"
 #include "tree/transaction/guesses.h"
 
@@ -65,7 +66,6 @@ Result Transaction::with_overlay(Writes& writes, Database database, const Work& 
     const Result* brought = reads_.brought(read);
     Result answer = brought != nullptr ? *brought : database(read);
     if (!answer.ok()) throw Failure(std::move(answer));
-    if (reads_.empty()) first_read_ = answer.provenance;
     reads_.add(read, answer);
     return answer;
   };
@@ -192,7 +192,21 @@ void Transaction::roll_back(size_t level) {
   levels_.resize(level);
 }
 
-std::vector<Command> Transaction::commit_requests(Restamp restamp, std::vector<Key> free_names) {
+bool Transaction::has_only_read() const { return !has_writes() && expected_.empty() && locks_.empty(); }
+
+bool Transaction::reads_hold(bool is_at_floor, Restamp restamp) const {
+  if (reads_.empty()) return true;
+  return is_at_floor &&
+         (reads_.copies_hold(restamp) || (planted(Bug::early_reads_outlast_copies) && reads_.are_plain()));
+}
+
+bool Transaction::stands_here(bool is_at_floor, Restamp restamp) const {
+  return has_only_read() && reads_hold(is_at_floor, restamp);
+}
+
+std::vector<Command> Transaction::commit_requests(bool is_at_floor, Restamp restamp,
+                                                  std::vector<Key> free_names) {
+  if (stands_here(is_at_floor, restamp)) return {};
   Commit commit{expected_, writes_.updates()};
   if (!free_names.empty()) {
     commit.locks = {BriefLock{{std::move(free_names)}}};
@@ -201,16 +215,12 @@ std::vector<Command> Transaction::commit_requests(Restamp restamp, std::vector<K
   return requests_for(std::move(commit), restamp);
 }
 
-std::vector<Command> Transaction::check_requests(Restamp restamp, Turn turn) {
+std::vector<Command> Transaction::check_requests(bool is_at_floor, Restamp restamp, Turn turn) {
+  if (locks_.empty() && reads_hold(is_at_floor, restamp)) return {};
   return requests_for({.keeps_turn = {turn == Turn::kept}}, restamp);
 }
 
 std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
-  // A lone read was true at some instant, but a program may count on its being true at the commit.
-  const auto holds_here = [&] {
-    return reads_.empty() || (reads_.holds_here(restamp) && restamp(first_read_));
-  };
-  if (commit.conditions.empty() && commit.updates.empty() && locks_.empty() && holds_here()) return {};
   commit.locks.insert(commit.locks.end(), locks_.begin(), locks_.end());
   reads_.describe(commit, restamp);
   return in_parts(std::move(commit));

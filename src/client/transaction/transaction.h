@@ -61,13 +61,19 @@ class Transaction {
   void commit_level();           // Its writes become those of the level around it.
   void roll_back(size_t level);  // Ends every deeper level, and undoes their writes.
 
+  // The one way to end without a commit: it has only read, and every answer came from a copy that still
+  // holds. A leased copy is current. One that follows the log says nothing until its agent has reached the
+  // process's whole floor, so find that out first.
+  bool has_only_read() const;
+  bool stands_here(bool is_at_floor, Restamp restamp) const;
+
   // Execute these back to back, and the last one's result is the verdict. With none, that is ok.
   // It meets a conflict if another session has any of the `free_names`.
-  std::vector<Command> commit_requests(Restamp restamp, std::vector<Key> free_names = {});
+  std::vector<Command> commit_requests(bool is_at_floor, Restamp restamp, std::vector<Key> free_names = {});
   // The same with no writes and no conditions: whether all that it has read is still so.
   // If it keeps the turn, then whatever the verdict, only a commit or another Claim ends that.
   enum class Turn { ended, kept };
-  std::vector<Command> check_requests(Restamp restamp, Turn turn = Turn::ended);
+  std::vector<Command> check_requests(bool is_at_floor, Restamp restamp, Turn turn = Turn::ended);
   // Then it must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return reads_.saw_uncommitted(); }
 
@@ -84,7 +90,7 @@ class Transaction {
   client::ReadSet& reads() { return reads_; }
   const client::ReadSet& reads() const { return reads_; }
   // Its reads must show that. Further reads there then need no answer.
-  void on_found_empty(const Key& root) { writes_.hide(Span::subtree(root)); }
+  void on_found_empty(const Key& root) { writes_.on_seen_empty(Span::subtree(root)); }
 
  private:
   struct Level {
@@ -95,13 +101,13 @@ class Transaction {
   template <class Work>
   Result with_overlay(client::Writes& writes, Database database, const Work& work);
   std::vector<Command> requests_for(Commit commit, Restamp restamp);
+  bool reads_hold(bool is_at_floor, Restamp restamp) const;
 
   client::Writes writes_;
   std::vector<Condition> expected_;
   std::vector<LockStep> locks_;
   std::vector<Level> levels_;  // What there was when each began.
   client::ReadSet reads_;
-  Provenance first_read_;
 };
 
 }  // namespace larch

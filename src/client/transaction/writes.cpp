@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "client/transaction/bounds.h"
 
@@ -45,7 +47,9 @@ size_t Writes::bytes_for(const Update& update) {
 
 void Writes::remove(Span span, std::string_view own_end, std::string_view kind) {
   own_.erase(span.begin, own_end);
-  if (hides_all(span)) return;
+  // Only a kill of its own makes another needless. What it has seen empty may be so no longer.
+  const SharedMap::Entry* earlier = removed_.through(span.begin);
+  if (earlier != nullptr && earlier->value == kSubtree && span.begin.starts_with(earlier->key)) return;
   removed_.replace(span.begin, span.end, {span.begin, kind});
   hide(std::move(span));
 }
@@ -79,6 +83,12 @@ Writes::Value Writes::value(std::string_view key, absl::FunctionRef<Value()> sto
        entry = own_.from(bounds::past_node(entry->key)))
     value = updated_value(codec::decode<Update>(entry->value), value);
   return value;
+}
+
+void Writes::on_seen_empty(Span span) {
+  Span& around = around_seen_empty_;
+  around = around.empty() ? span : Span{std::min(around.begin, span.begin), std::max(around.end, span.end)};
+  hide(std::move(span));
 }
 
 void Writes::hide(Span span) {

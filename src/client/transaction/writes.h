@@ -29,7 +29,8 @@ class Writes {
 
   // A *hidden* span shows no stored node: it was removed, or has been read as empty. Such spans grow
   // together, so that a step passes any number of removed nodes at once.
-  void hide(Span span);
+  void on_seen_empty(Span span);
+  const Span& around_seen_empty() const { return around_seen_empty_; }
   bool hides(std::string_view key) const;
   bool hides_all(const Span& span) const;
   bool hides_any(const Span& span) const;
@@ -46,11 +47,13 @@ class Writes {
 
  private:
   void remove(Span span, std::string_view own_end, std::string_view kind);
+  void hide(Span span);
 
   // A value is under its node's key. Blind updates are under that key, a zero and their serial.
   SharedMap own_;
   SharedMap removed_;
   SharedMap hidden_;  // The end of each span, by its beginning. No two touch.
+  Span around_seen_empty_;
   uint64_t blind_serial_ = 0;
 };
 

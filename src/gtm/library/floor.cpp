@@ -42,6 +42,7 @@ void Floor::renew(Session& session, Follow follow) {
   const Instant now = BootClock::now();
   const int64_t second = wall_clock() / 1s;  // Before the agent's count is read.
   if (had_input) expects_commit_ = std::exchange(had_reply_, false);
+  inputs_ += had_input ? 1 : 0;
   const bool wants = is_polling(now, had_input) ? follow == Follow::yes : follow != Follow::no;
   want_to_follow(session, wants);
 
@@ -56,7 +57,7 @@ void Floor::renew(Session& session, Follow follow) {
   const bool is_too_old = now >= trusted_until_;
   if (has_changed || (had_input && !planted(Bug::ignore_input)) ||
       (is_too_old && !planted(Bug::trust_for_ever))) {
-    second_ = second;
+    if (second_.exchange(second) != second) ++inputs_;  // A reading of the clock would now hide that one.
     start_afresh(progress, now);
   } else if (is_wish_met && !planted(Bug::trust_for_ever)) {
     wish_ = {progress.asked + 1, now};

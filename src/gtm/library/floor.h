@@ -22,14 +22,19 @@ class Floor {
   enum class Follow : uint8_t { no, unless_polling, yes };  // Only if every input will be told.
   void renew(Session& session, Follow follow);
 
+  uint64_t inputs() const { return inputs_; }  // The renewals that have found one.
   bool follows() const { return follows_; }
   const client::Floor& whole() const { return floor_; }
   // For a read that will be checked. It is only as high as the read needs, to have a chance.
   client::Floor early(const Read& read) const;
   client::Floor before_own_writes() const;
   bool lacks_own_write(const Read& read) const;  // Whether the news of one that it may meet could be due.
-  // Whether an early read could be older than the whole floor allows.
-  bool is_behind(const Session& session) { return follows_ && !is_reached_ && !look(session.progress()); }
+  // Whether the *next* read could be older than the whole floor allows, if it were early.
+  bool would_read_early(const Session& session) {
+    return follows_ && !is_reached_ && !look(session.progress());
+  }
+  // Whether the agent has the news up to the whole floor. Only then does a copy that holds vouch for a read.
+  bool is_reached(const Session& session) { return !would_read_early(session) && (!follows_ || is_reached_); }
   void ask_early(Session& session);  // So that the news travels while the run computes.
 
   void on_answer(Result& answer);
@@ -56,6 +61,7 @@ class Floor {
 
   std::atomic<bool> has_input_ = true;
   std::atomic<int64_t> second_ = 0;  // It had begun before the floor was last made fresh.
+  uint64_t inputs_ = 0;
   bool wants_to_follow_ = false;
   bool follows_ = false;
   bool is_mixed_ = false;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/host.h"
@@ -101,11 +102,24 @@ Instant Process::before_request() {
   return BootClock::now();
 }
 
-bool Process::is_behind() {
+bool Process::would_read_early() {
   if (!session_) return false;
   if (floor_.has_input()) renew_floor();
-  return floor_.is_behind(*session_);
+  return floor_.would_read_early(*session_);
 }
+
+bool Process::has_reached_floor() {
+  if (!session_) return true;
+  if (floor_.has_input()) renew_floor();
+  return floor_.is_reached(*session_) || planted(Bug::stand_below_floor);
+}
+
+uint64_t Process::inputs() {
+  if (session_ && floor_.has_input()) renew_floor();
+  return floor_.inputs();
+}
+
+bool Process::sees_inputs() const { return speculation_ != nullptr && rewind::sees_all_inputs(); }
 
 void Process::begin_instant() {
   if (session_ && floor_.has_input()) renew_floor();

@@ -67,9 +67,12 @@ class Process {
   Result read(const Read& read, const Condition& gives_up, When when = When::at_floor);
   std::optional<Result> try_read(const Read& read, When when = When::at_floor);  // Never waits.
   Floor& floor() { return floor_; }
-  bool is_behind();  // These three are as in Floor.
+  bool would_read_early();  // These four are as in Floor.
+  bool has_reached_floor();
   void ask_early() { floor_.ask_early(*session_); }
   void begin_instant();
+  uint64_t inputs();  // It changes whenever the program has had one that the library can see.
+  bool sees_inputs() const;
   // A copy often comes with an answer. This gives that copy's own, which is cheaper to check.
   Result prefer_copy(const Read& read, Result answer, When when = When::at_floor);
   Result read_page(Walk& walk);

@@ -122,6 +122,7 @@ Mumps::Program Actor::draw_review() {
       m.ask(other);
     };
     const auto restarts = random_.one_of({Mumps::Restarts::never, Mumps::Restarts::as_needed});
+    const Mumps::Program input = random_.one_of<Mumps::Program>({&Mumps::link, [](Mumps& m) { m.clock(); }});
     lines.push_back(random_.one_of<Mumps::Program>(
         {[=](Mumps& m) { m.hang(span); }, [=](Mumps& m) { m.compute(span / 4); }, &Mumps::link,
          [](Mumps& m) { m.clock(1s); }, [](Mumps& m) { m.print("line;"); },
@@ -136,6 +137,25 @@ Mumps::Program Actor::draw_review() {
              both(m);
              return commits;
            });
+         },
+         [=, lock = draw_lock(), waits = random_.one_in(2), commits = !random_.one_in(4)](Mumps& m) {
+           m.transaction(restarts, [&] {
+             both(m);
+             const bool has_lock = m.lock(lock.names, waits ? lock.timeout : 0ms);
+             if (has_lock) input(m);
+             if (!commits) look(m);
+             if (has_lock) m.unlock(lock.names);
+             return commits;
+           });
+         },
+         [=, way = random_.below(3)](Mumps& m) {
+           const Key requests = Key::of("R", "asked");
+           if (way == 0) return m.set(requests.child(std::stoll("0" + m.get(requests)), "reply"), "done");
+           const Key request = requests.child(std::stoll(m.update(Increment{requests}).value.value()));
+           m.transaction(restarts, [&] { return !m.has(request); });
+           m.compute(span / 4);
+           input(m);
+           way == 1 ? m.kill(request) : void(m.get(request.child("reply")));
          }}));
     lines.push_back(random_.one_in(2) ? look : both);
   }

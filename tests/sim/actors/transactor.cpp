@@ -29,7 +29,7 @@ void Transactor::commit(Commit commit, const Callback& done, bool in_parts) {
   const auto restamp = [this](const Provenance& provenance) { return caller_.session().restamp(provenance); };
   last_updates_ = commit.updates;
   if (commit.updates.empty() && commit.locks.empty() && commit.conditions.empty() && start_ &&
-      reads_.holds_here(restamp)) {
+      reads_.copies_hold(restamp)) {
     caller_.end_local_transaction(*start_, observed_);
     return done({});
   }

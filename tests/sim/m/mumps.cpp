@@ -74,6 +74,16 @@ void end_lock_command(SimulatedEngine& engine) {
   if (engine.memory.command.owes_event) engine.serve_event();
 }
 
+// The History knows what the last holder had done only once the log has borne out the grant.
+void note_grant(SimulatedEngine& engine) {
+  const auto version = engine.trace.steps.back().granted_at = std::make_shared<Version>();
+  engine.history.add_check({[version, diary = engine.trace.diary] {
+                              *version = diary->seen;
+                              return true;
+                            },
+                            [] { return std::string("a grant never settled"); }});
+}
+
 void before_wait(SimulatedEngine& engine) {
   rewind::barrier("hang");
   if (engine.transactions->is_open()) engine.transactions->before_wait();
@@ -180,6 +190,7 @@ bool Mumps::lock(const std::vector<Key>& names, std::optional<Duration> timeout)
     }
     for (const Key& name : names) ++engine.memory.locks[name];
     engine.record(Command(Lock{names}));
+    if (!engine.runs->is_open()) note_grant(engine);
     end_lock_command(engine);
     return Result{.flag = true};
   };

@@ -161,6 +161,71 @@ TEST_P(Inputs, EarlyReadsAreCheckedHoweverTheirRunEnds) {
   }
 }
 
+// Nothing asks the agent again about a new record that the run has found empty.
+TEST_P(Inputs, ARecordThatWasFoundEmptyIsNotSoAfterAnInput) {
+  const Key requests = Key::of("REQ");
+  for (int64_t number = 1; number <= 8; ++number, run(200ms)) {
+    const Key reply = requests.child(number, "reply");
+    const bool kills = number % 2 == 0;
+    const Pending pending = launch(job_at(0), [&](Mumps& m) {
+      m.get(name);
+      m.update(Increment{requests});
+      m.compute(10ms);
+      in_transaction(m, [&] { m.has(reply.parent()); });
+      m.compute(35ms);
+      m.link();
+      kills ? m.kill(reply.parent()) : void(seen = m.get(reply));
+    });
+    run(30ms);
+    ASSERT_TRUE(call(*clerk, Set{reply, "done"}).ok());
+    ASSERT_TRUE(await(pending).ok());
+    EXPECT_EQ(kills ? call(*clerk, Get{reply}).value.value_or("killed") : seen, kills ? "killed" : "done");
+  }
+}
+
+TEST_P(Inputs, NorDoesATurnsAnswerOutlastOne) {
+  for (const bool has_runs : {true, false}) {
+    write("old");
+    const Pending pending = launch(job_at(0, {.runs = has_runs}), [&](Mumps& m) {
+      bool is_first_try = true;
+      m.transaction(Mumps::Restarts::as_needed, [&] {
+        m.get(name);
+        if (std::exchange(is_first_try, false)) {
+          m.hang(1ms);
+          m.restart();
+        }
+        m.compute(300ms);
+        m.link();
+        seen = m.get(name);
+        return false;
+      });
+    });
+    run(200ms);
+    write("new");
+    ASSERT_TRUE(await(pending).ok());
+    EXPECT_EQ(seen, "new") << "a turn's answer outlasted an input";
+  }
+}
+
+TEST_P(Inputs, NorAGapThatATryHasSteppedOver) {
+  const Key queue = Key::of("QUEUE");
+  ASSERT_TRUE(call(*clerk, Set{queue.child(5), "task"}).ok());
+  Key first;
+  const Pending pending = launch(*job, [&](Mumps& m) {
+    m.transaction(Mumps::Restarts::as_needed, [&] {
+      m.kill(queue.child(5));
+      m.ask(Order{queue.child("")});
+      m.hang(100ms);
+      first = m.ask(Order{queue.child("")}).key;
+      return false;
+    });
+  });
+  run(60ms);
+  ASSERT_TRUE(call(*clerk, Set{queue.child(3), "urgent"}).ok());
+  ASSERT_TRUE(await(pending).ok());
+  EXPECT_EQ(first, queue.child(3));
+}
+
 // The leader would send its own news ahead of the turn.
 class InputsAtFollowers : public Inputs {
   uint32_t percent_at_followers() const override { return 100; }
@@ -179,6 +244,42 @@ TEST_P(InputsAtFollowers, ATurnDoesNotVouchForEarlyReads) {
     start(*clerk, set(name, std::to_string(round)));
     start(*clerk, Unlock{{a}});
     ASSERT_TRUE(await(pending).ok());
+    EXPECT_EQ(seen, std::to_string(round));
+  }
+}
+
+TEST_P(InputsAtFollowers, AReadBeforeAGrantIsCheckedAtTheCommit) {
+  for (int round = 0; round < 20; ++round, run(200ms)) {
+    ASSERT_TRUE(call(*clerk, Lock{{a}}).ok());
+    const Pending pending = launch(*job, [this](Mumps& m) {
+      in_transaction(m, [&] {
+        m.hang(1ms);
+        seen = m.get(name);
+        m.lock({a});
+      });
+      m.unlock({a});
+    });
+    run(30ms);
+    start(*clerk, set(name, std::to_string(round)));
+    start(*clerk, Unlock{{a}});
+    ASSERT_TRUE(await(pending).ok());
+    EXPECT_EQ(seen, std::to_string(round)) << "the last holder's write was missed";
+  }
+}
+
+TEST_P(InputsAtFollowers, ABusyLockVouchesForNoEarlyRead) {
+  ASSERT_TRUE(call(open(1), Lock{{b}}).ok());
+  for (int round = 0; round < 20; ++round, run(200ms)) {
+    for (ServerProcess& each : world().servers()) {
+      if (&each != &leader()) each.stall_store(40ms);
+    }
+    write(std::to_string(round));
+    finish(*job, [this](Mumps& m) {
+      in_transaction(m, [&] {
+        seen = m.get(name);
+        m.lock({b}, 0s);
+      });
+    });
     EXPECT_EQ(seen, std::to_string(round));
   }
 }

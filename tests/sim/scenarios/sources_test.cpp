@@ -78,6 +78,27 @@ TEST_P(Sources, OneThatFreezesStallsNoViewFor150msAndNoWrite) {
   EXPECT_LT(longest.write, 15ms);
 }
 
+// The agent fetches a chart when it is locked, and the read waits behind that fetch.
+TEST_P(Sources, NorAnEditOfAnUncachedChart) {
+  begin_at(0, {4});
+  const auto chart = [](int64_t number) { return Key::of("DPT", number); };
+  for (int64_t number = 1; number <= 200; ++number)
+    ASSERT_TRUE(call(*clerk, Set{chart(number).child(0), std::string(1000, 'x')}).ok());
+  const auto edit = [&](int64_t number) {
+    return await(launch(*job,
+                        [&](Mumps& m) {
+                          m.lock({chart(number)}, 3s);
+                          m.set(chart(number).child(1), m.get(chart(number).child(0)).substr(0, 8));
+                          m.unlock({chart(number)});
+                        }),
+                 200ms);
+  };
+  for (int64_t number = 7; number < 100; number += 8, run(150ms)) ASSERT_TRUE(edit(number).ok());
+  run(200ms);
+  source().pause();
+  EXPECT_TRUE(edit(170).ok());
+}
+
 TEST_P(Sources, NorDoesOneThatIsCutOffFromTheOthers) {
   begin_at(0, {4});
   cut_from_servers(source());

@@ -85,8 +85,11 @@ class ProgramCheck {
 
   void check_times(Steps unit, const Diary::Write* carrier) {
     StandingWrites writes;
+    floors_.clear();
     for (const Trace::Step& step : unit) {
       writes.add(step);
+      if (step.granted_at) floor_ = std::max(floor_, *step.granted_at);
+      floors_.push_back(floor_);
       if (carrier != nullptr && !writes.is_in_transaction() && !writes.all().empty()) last_write_ = carrier;
       const auto* reading = std::get_if<Reading>(&step.deed);
       if (reading != nullptr || std::holds_alternative<Input>(step.deed))
@@ -132,7 +135,30 @@ class ProgramCheck {
     const auto is_handler = [](const Trace::Step& step) {
       return std::holds_alternative<Handler>(step.deed);
     };
+    const auto* last = std::get_if<Level>(&unit.back().deed);
+    const bool has_committed = last != nullptr && *last == Level::commit;
+    if (has_committed) seen_ = std::max(seen_, floor_);
     find_instant({unit.begin(), std::ranges::find_if(unit, is_handler)});
+    if (!has_committed) check_each_is_fresh(unit);
+  }
+
+  // A try that is rolled back may be of an instant before its inputs. But no answer may miss a write by that.
+  void check_each_is_fresh(Steps unit) {
+    for (size_t last = 0; last < unit.size(); ++last) {
+      const auto* update = std::get_if<Update>(std::get_if<Command>(&unit[last].deed));
+      if (update != nullptr && needs_old_value(*update)) return;  // Its sum rests on an earlier answer.
+      if (!std::holds_alternative<Observation>(unit[last].deed) || floors_[last] <= seen_) continue;
+      const auto is_true_at = [&](Version version) {
+        Replay replay(history_.tree_at(version));
+        for (const Trace::Step& step : unit.first(last)) replay.bears_out(step.deed);
+        return replay.bears_out(unit[last].deed);
+      };
+      Version version = floors_[last];
+      while (version < history_.versions() && !is_true_at(version)) ++version;
+      if (version == history_.versions())
+        fail("had an answer from before its input: it {} at {:.6f} s", describe(unit[last].deed),
+             seconds_in(unit[last].time));
+    }
   }
 
   void find_instant(Steps unit) {
@@ -152,7 +178,8 @@ class ProgramCheck {
   const History& history_;
   const Trace& trace_;
   Version seen_ = 0;
-  Version floor_ = 0;  // Somebody had seen this before its last input.
+  Version floor_ = 0;            // Somebody had seen this before its last input.
+  std::vector<Version> floors_;  // The same, at each step of the unit.
   const Diary::Write* last_write_ = nullptr;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "sim/replay.h"
 
 namespace larch::sim {
@@ -11,8 +13,9 @@ struct Trace {
   struct Step {
     Deed deed;
     Time time{};
-    std::optional<size_t> carrier;  // The last of Diary::writes that was sent for it.
-    std::vector<Hold> guards;       // The locks under which it wrote.
+    std::optional<size_t> carrier;        // The last of Diary::writes that was sent for it.
+    std::vector<Hold> guards;             // The locks under which it wrote.
+    std::shared_ptr<Version> granted_at;  // For a lock that it awaited.
   };
 
   // That write is about to be sent for the steps from `first` on.

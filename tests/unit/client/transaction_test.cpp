@@ -58,7 +58,7 @@ class Transactions : public testing::Test, protected model::Calls {
     return whole;
   }
   std::vector<Command> commit_requests() {
-    return transaction_.commit_requests([](const Provenance& /*any*/) { return LogPoint(); });
+    return transaction_.commit_requests(true, [](const Provenance& /*any*/) { return LogPoint(); });
   }
   // Whether the leader would refuse the commit after this update.
   bool conflicts_with(const Update& update) {
@@ -223,6 +223,17 @@ TEST_F(Transactions, GiveTheSumsOfTheirAddsTheKeysThatALargeReplyLeavesOut) {
   }
   EXPECT_EQ(transaction_.with_keys(bare), named);
   EXPECT_EQ(transaction_.with_keys(named), named);
+}
+
+TEST_F(Transactions, AKillOfWhatWasSeenEmptyIsStillSent) {
+  const Key record = Key::of("A", 1);
+  transaction_.on_found_empty(record);
+  write(Zkill{record.child(1)});
+  EXPECT_TRUE(transaction_.has_writes());
+  write(Kill{record});
+  write(Zkill{record});
+  apply_to(stored_, Set{record.child(2), "since"});
+  EXPECT_TRUE(committed(stored_).empty());
 }
 
 TEST_F(Transactions, HoldOnlyTheLastWriteOfANode) {

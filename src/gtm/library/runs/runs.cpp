@@ -37,7 +37,7 @@ Result Runs::Source::read_at(const Read& read, Process::When when) {
   const Instant began = BootClock::now();
   if (when != Process::When::at_floor) process.ask_early();
   Result answer = process.read(read, runs.in_outage(), when);
-  if (when != Process::When::at_floor && answer.ok()) runs.on_early_read(read, !!answer.provenance.copy);
+  if (when != Process::When::at_floor && answer.ok()) runs.early_.add(read, !!answer.provenance.copy);
   const Duration took = BootClock::now() - began;
   runs.try_.transaction_waited += took;
   runs.try_.excused += took;
@@ -168,6 +168,7 @@ void Runs::begin_try() {
   deadline_ = kNever;
   has_met_write_ = false;
   tally_.on_rewound();
+  early_.begin_try();
   process_.begin_instant();
   if (!is_open()) return;
   lulls_.begin_try();
@@ -264,7 +265,7 @@ bool Runs::allows_clock(bool is_input_shut_out) {
 
 void Runs::after_barrier() {
   awaited_ = 0;  // A fallback may take a shorter path than its tries did.
-  waits_for_news_ = false;
+  early_.on_progress();
   ledger_.on_barrier();
 }
 
@@ -297,7 +298,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   try_.has_changed |= last || !spare.empty();
-  const bool needs_no_commit = !last && has_only_read_early();
+  const bool needs_no_commit = !last && early_.are_all_of_try();
   if (needs_no_commit && !early_reads_stand(cause)) return std::nullopt;
   if (last) ledger_.on_spared_wait();
   const bool is_at_lull = BootClock::now() >= lull();
@@ -324,7 +325,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   if (next.step == Step::go_on) {
     tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
-    waits_for_news_ = false;
+    early_.on_progress();
     lulls_.on_applied();
     const bool fell_due = cause == "deadline";
     // A transaction takes a checkpoint in any case.

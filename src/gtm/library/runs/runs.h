@@ -10,6 +10,7 @@
 #include "gtm/library/process.h"
 #include "gtm/library/rewind/rewind.h"
 #include "gtm/library/runs/drill.h"
+#include "gtm/library/runs/early_reads.h"
 #include "gtm/library/runs/held_output.h"
 #include "gtm/library/runs/ledger.h"
 #include "gtm/library/runs/locks_in_advance.h"
@@ -70,8 +71,9 @@ class Runs final : rewind::Owner, Speculation {
   // A run holds none of a transaction's, since it could neither show nor drop that if its outcome were
   // unknown.
   void before_transaction(bool can_restart);
-  void note_time_limit();    // As its TSTART is about to read it.
-  void after_transaction();  // Of a run.
+  void note_time_limit();                   // As its TSTART is about to read it.
+  void after_transaction();                 // Of a run.
+  void after_rollback() { order_input(); }  // The same.
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
   // Whether it holds output for another system, which the commit may record as sent. The process could die
@@ -95,6 +97,7 @@ class Runs final : rewind::Owner, Speculation {
     Result read_before_last_run(const Read& read) override;
     Result read_at(const Read& read, Process::When when);
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
+    bool has_reached_floor() override { return process.has_reached_floor(); }
     Key edge_of(const Query& query) override { return process.edge_of(query); }
     bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
@@ -134,9 +137,6 @@ class Runs final : rewind::Owner, Speculation {
     bool has_locked = false;
     bool frees_brief_lock = false;
     bool has_acted = false;  // It has written, locked or unlocked.
-    // Of the reads that it made below the floor, the first that a copy answered, or else the first.
-    std::optional<Read> early_read;
-    bool has_early_copy = false;
   };
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
@@ -170,10 +170,8 @@ class Runs final : rewind::Owner, Speculation {
   bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
   Instant lull() const;
 
-  // In runs_early.cpp.
-  Process::When when_to_read();
-  void on_early_read(const Read& read, bool is_from_copy);
-  bool has_only_read_early() const { return try_.early_read && run_.has_only_read(); }
+  // In runs_source.cpp.
+  Process::When when_to_read() { return is_open() ? early_.when() : Process::When::at_floor; }
   bool early_reads_stand(std::string_view cause);
 
   Result read_uncached(const Read& read, bool may_begin);
@@ -202,6 +200,7 @@ class Runs final : rewind::Owner, Speculation {
   Drill drill_;
   QuietCounters counters_;
   Ledger ledger_;
+  EarlyReads early_{process_, run_, ledger_, tally_};
   Lulls lulls_;
   HeldOutput output_;
   LocksInAdvance advance_{process_};
@@ -216,7 +215,6 @@ class Runs final : rewind::Owner, Speculation {
   bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
   bool follows_run_ = false;        // No call has been awaited since.
-  bool waits_for_news_ = false;     // Early reads have failed, and the program has got no further since.
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;

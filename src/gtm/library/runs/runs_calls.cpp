@@ -17,7 +17,8 @@ uint32_t most_merged_nodes(Duration trip) {
 
 Result Runs::read(const Read& read, bool may_begin) {
   // The rest of a report then needs no check, and can't be refused.
-  if (is_open() && may_begin && has_only_read_early() && !is_in_transaction_() && !process_.is_behind())
+  if (is_open() && may_begin && early_.are_all_of_try() && !is_in_transaction_() &&
+      !process_.would_read_early())
     cut("news");
   if (is_open()) return read_in_run(read);
   if (std::optional<Result> cached = process_.try_read(read)) return std::move(*cached);
@@ -27,11 +28,7 @@ Result Runs::read(const Read& read, bool may_begin) {
 std::optional<client::Memo::Answer> Runs::recall(const Read& read) {
   std::optional<client::Memo::Answer> answer = is_open() ? run_.recall(read) : std::nullopt;
   if (!answer) return answer;
-  // It may have had input since it first asked.
-  if (process_.is_behind() && !planted(Bug::repeat_ignores_input)) {
-    if (when_to_read() != Process::When::early) return std::nullopt;
-    on_early_read(read, /*is_from_copy=*/false);
-  }
+  early_.on_answer(read);
   after_call();
   return answer;
 }
@@ -39,7 +36,7 @@ std::optional<client::Memo::Answer> Runs::recall(const Read& read) {
 Result Runs::read_uncached(const Read& read, bool may_begin) {
   check_failure();
   if (may_begin && !ledger_.awaits_read(rewind::cost_of_checkpoint()) && should_begin()) {
-    const bool reads_early = !waits_for_news_ && process_.is_behind();
+    const bool reads_early = early_.when() == Process::When::early;
     if (std::optional<Result> answer = reads_early ? std::nullopt : run_.read_unless_guessed(read))
       return std::move(*answer);
     owed_ = Owed::run;
@@ -52,6 +49,7 @@ Result Runs::read_in_run(const Read& read) {
   Result result = run_.read(read);
   if (result.ok()) {
     drill_.falsify(read, result);
+    early_.on_answer(read);
     after_call();
     return result;
   }

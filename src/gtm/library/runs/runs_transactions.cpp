@@ -104,7 +104,7 @@ bool Runs::can_put_off(Cause cause) {
   if (cause == Cause::deadline ? is_guarding() : holds_signals()) return true;
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
-  return (!run_.has_assumed() && !try_.early_read && !advance_.has_any()) ||
+  return (!run_.has_assumed() && !early_.are_any() && !advance_.has_any()) ||
          (age - try_.transaction_waited < kLongestTransaction && age < kLongestColdTransaction);
 }
 

@@ -34,6 +34,13 @@ void OneInstant::on_answer(const Read& read, const Result& answer) {
   }
 }
 
+void OneInstant::doubt(const Span& span) {
+  if (!try_.point) return;
+  if (try_.news.empty()) try_.date_of_news = *try_.point;
+  try_.news.push_back(span);
+  try_.is_news_copied = false;
+}
+
 bool OneInstant::is_known_unwritten(const Span& span, Vintage vintage) const {
   return vintage != 0 && std::ranges::any_of(try_.unwritten, [&](const Unwritten& each) {
            return vintage <= each.until && each.span.begin <= span.begin && span.end <= each.span.end;

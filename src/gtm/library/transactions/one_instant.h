@@ -13,6 +13,7 @@ class OneInstant {
  public:
   void on_turn(LogPoint began) { try_.point = began; }
   void on_answer(const Read& read, const Result& answer);  // Each that didn't come with the turn.
+  void doubt(const Span& span);  // What it has read there is to count as news again.
   void note(Vintage vintage) {
     old_ = std::max(old_, vintage);
   }  // Of an answer that came before the instant.

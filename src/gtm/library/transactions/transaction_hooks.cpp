@@ -57,7 +57,6 @@ void Transactions::intercept_commands() {
   engine.before("fork", [this](Call&) {
     if (std::exchange(is_starting_job_, false) || !is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
-    shared_.reads().forget_brought();
     unseen_locks_.give_back();
   });
   interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });

@@ -11,6 +11,7 @@
 #include "gtm/library/transactions/time_limit.h"
 #include "tree/reader.h"
 #include "tree/spans.h"
+#include "wire/news_messages.h"
 
 namespace larch::gtm {
 namespace {
@@ -161,12 +162,27 @@ bool Transactions::commit(uintptr_t depth) {
   return true;
 }
 
+// What a try remembers serves only until the program's next input: the answers that came with its turn, and
+// the gaps that it has stepped over.
+void Transactions::before_answer() {
+  if (claim_) return take_turn();
+  client::ReadSet& reads = shared_.reads();
+  const uint64_t inputs = process_.inputs();
+  const bool had_input = std::exchange(inputs_, inputs) != inputs && !planted(Bug::remember_past_input);
+  if (const Span& gaps = shared_.writes().around_seen_empty(); had_input && !gaps.empty())
+    instant_.doubt(gaps);
+  if (reads.has_brought() && (had_input || BootClock::now() >= trusts_turn_until_)) reads.forget_brought();
+}
+
 // Not at the restart itself, which may be in the engine's error handler.
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
   has_turn_ = true;
+  inputs_ = process_.inputs();
   const Result turn = or_throw(process_.read(*claim));
+  // Where inputs can't be seen, there may be one after any call.
+  trusts_turn_until_ = BootClock::now() + (process_.sees_inputs() ? wire::kLongestTrustInNews : 0s);
   shared_.on_claimed(turn);
   instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();
@@ -245,16 +261,17 @@ Result Transactions::unless_error(Result verdict) const {
 }
 
 Result Transactions::verdict_on(Step step) {
+  const bool is_at_floor = process_.has_reached_floor();
   if (step == Step::check)
     return unless_error(
-        checks_.verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept)));
+        checks_.verdict_on(shared_.check_requests(is_at_floor, process_.restamp(), Transaction::Turn::kept)));
   // A holder of a name that was given back may have read what this will replace. But it may also be waiting
   // for this commit, so the wait has an end.
   const Instant end = BootClock::now() + kPatienceWithHolder;
   for (Duration pause = 1ms;; pause = std::min(2 * pause, kLongestPause)) {
     const bool yields = shared_.has_writes() && BootClock::now() < end;
-    std::vector<Command> requests =
-        shared_.commit_requests(process_.restamp(), yields ? unseen_locks_.given_back() : std::vector<Key>());
+    std::vector<Command> requests = shared_.commit_requests(
+        is_at_floor, process_.restamp(), yields ? unseen_locks_.given_back() : std::vector<Key>());
     if (requests.empty()) return {};
     has_turn_ = false;
     Result verdict = unless_error(process_.execute_all(std::move(requests)));
@@ -308,7 +325,10 @@ void Transactions::roll_back(size_t level) {
   undo(level);
   levels_.resize(level);
   if (level == 0) pause_time_limit();
-  if (runs_.is_open()) return runs_.run().roll_back(level);
+  if (runs_.is_open()) {
+    runs_.run().roll_back(level);
+    return runs_.after_rollback();
+  }
   if (level == 0) return end();
   shared_.roll_back(level - 1);
 }
@@ -370,10 +390,7 @@ Result Transactions::ask(const Read& read) {
 }
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
-  if (claim_) take_turn();
-  // The program may be waiting for a write.
-  if (shared_.reads().has_brought() && BootClock::now() >= began_ + kLongestClaim)
-    shared_.reads().forget_brought();
+  if (is_awaited()) before_answer();
   if (!guessed_claim_.empty()) grow_turn(reach_of(read));
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this),
                                               std::bind_front(&Process::edge_of, &process_))
@@ -400,7 +417,7 @@ void Transactions::check_right_to_write(const Key& key) {
 Result Transactions::update(Update update) {
   check_right_to_write(key_of(update));
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
-  take_turn();
+  before_answer();
   if (!guessed_claim_.empty()) grow_turn(span_of(update));
   const bool reads = std::holds_alternative<Increment>(update);
   Result result = shared_.write(std::move(update), std::bind_front(&Transactions::ask, this));
@@ -451,10 +468,7 @@ void Transactions::check_may_update() const {
 }
 
 // The program may be waiting for somebody who needs a name that it has unlocked.
-void Transactions::before_wait() {
-  shared_.reads().forget_brought();
-  unseen_locks_.before_wait();
-}
+void Transactions::before_wait() { unseen_locks_.before_wait(); }
 
 void Transactions::before_restart() {
   follow_engine();

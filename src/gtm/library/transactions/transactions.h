@@ -93,6 +93,7 @@ class Transactions final : rewind::State {
   void end();
   void check_right_to_write(const Key& key);
   void allow_restart();
+  void before_answer();
   void take_turn();
   void grow_turn(const Span& next);
   Result ask(const Read& read);  // For the transaction.
@@ -118,8 +119,10 @@ class Transactions final : rewind::State {
   Instant began_;                   // The present try.
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
-  Duration lock_waits_{};  // Of that, those that no turn could outlast.
-  Duration last_work_{};   // The last try's time, less those.
+  Instant trusts_turn_until_;  // The answers that came with it.
+  uint64_t inputs_ = 0;        // The process's, at the last call.
+  Duration lock_waits_{};      // Of that, those that no turn could outlast.
+  Duration last_work_{};       // The last try's time, less those.
   OneInstant instant_;
   Checks checks_{process_};
   Handlers handlers_{process_.interpreter()};
