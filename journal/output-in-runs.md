@@ -31,4 +31,6 @@ A terminal gains nothing here, since the engine already buffers a screenful for 
 
 **Left.** `WRITE #` on a terminal calls `tcgetattr`, which ends the run.
 
+[A later rule](writes-follow-output.md) narrowed what counts as scratch, and gave a failed flush an error.
+
 **Checked by** `test_gtm_output.py`. In each seed the simulator dates output by when it leaves, and checks what follows it in a commit. The planted bugs are `output_passes_commit`, `write_passes_output`, `sum_passes_output` and `lock_passes_output`.

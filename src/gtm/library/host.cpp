@@ -27,6 +27,20 @@ bool is_link(int descriptor, const struct stat& status) {
   return S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || ::isatty(descriptor) == 1;
 }
 
+int socket_option(int socket, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  ::getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+// Datagrams must not be joined. Only a send shows that a socket's peer has stopped reading.
+bool takes_more(int descriptor, const struct stat& status) {
+  if (!S_ISSOCK(status.st_mode)) return is_link(descriptor, status);
+  return socket_option(descriptor, SO_TYPE) == SOCK_STREAM && has_room(descriptor, 0) &&
+         ::send(descriptor, "", 0, MSG_NOSIGNAL | MSG_DONTWAIT) == 0;
+}
+
 }  // namespace
 
 Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
@@ -53,23 +67,19 @@ bool can_hold_output(int descriptor) {
   if (S_ISREG(status.st_mode))
     return descriptor <= STDERR_FILENO &&
            ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, PIPE_BUF) == 0;
-  return is_link(descriptor, status) && has_room(descriptor, 0);
+  return takes_more(descriptor, status) && has_room(descriptor, 0);
 }
 
 // Any more might have blocked the program's write, and then failed it. A device that has room takes PIPE_BUF.
 size_t room_in_link(int descriptor) {
   constexpr int kMostInLink = 64 << 10;
   struct stat status {};
-  if (::fstat(descriptor, &status) != 0 || !is_link(descriptor, status) ||
+  if (::fstat(descriptor, &status) != 0 || !takes_more(descriptor, status) ||
       !has_room(descriptor, 0, POLLRDHUP))
     return 0;
-  int bytes = 0;
-  socklen_t size = sizeof bytes;
   // A third of such a socket's buffer is free, and some of that goes on headers.
-  if (S_ISSOCK(status.st_mode))
-    return ::getsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &bytes, &size) == 0
-               ? std::min(bytes / 4, kMostInLink)
-               : 0;
+  if (S_ISSOCK(status.st_mode)) return std::min(socket_option(descriptor, SO_SNDBUF) / 4, kMostInLink);
+  int bytes = 0;
   const bool is_empty_pipe =
       S_ISFIFO(status.st_mode) && ::ioctl(descriptor, FIONREAD, &bytes) == 0 && bytes == 0;
   return is_empty_pipe ? std::clamp(::fcntl(descriptor, F_GETPIPE_SZ), 0, kMostInLink) : PIPE_BUF;
@@ -87,7 +97,7 @@ bool is_full(int descriptor) {
   return ::poll(&wish, 1, 0) == 0;
 }
 
-void write_fully(int descriptor, std::string_view bytes) {
+bool write_fully(int descriptor, std::string_view bytes) {
   constexpr int kMilliseconds = 100;
   while (!bytes.empty()) {
     if (const ssize_t count = ::write(descriptor, bytes.data(), bytes.size()); count > 0) {
@@ -99,6 +109,13 @@ void write_fully(int descriptor, std::string_view bytes) {
       has_room(descriptor, kMilliseconds);
     }
   }
+  return bytes.empty();
+}
+
+FileId file_behind(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return {status.st_dev, status.st_ino};
 }
 
 }  // namespace larch::gtm

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
+#include <utility>
 
 #include "base/time.h"
 
@@ -26,6 +28,9 @@ size_t room_in_link(int descriptor);
 bool is_link(int descriptor);  // A terminal, a pipe or a socket.
 bool is_terminal(int descriptor);
 bool is_full(int descriptor);
-void write_fully(int descriptor, std::string_view bytes);  // Unless it fails, or the process is told to stop.
+// False if the device fails, or blocks once the process has been told to stop.
+[[nodiscard]] bool write_fully(int descriptor, std::string_view bytes);
+using FileId = std::pair<uint64_t, uint64_t>;  // Its device and its inode.
+FileId file_behind(int descriptor);
 
 }  // namespace larch::gtm

@@ -12,6 +12,7 @@
 #include "gtm/library/host.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/rewind/rewind.h"
+#include "gtm/setup/notices.h"
 #include "tree/transaction/guesses.h"
 
 namespace larch::gtm {
@@ -37,9 +38,14 @@ std::optional<Result> Process::refusal_in_transaction() const {
   return Result::failure(Status::invalid, "this call can be no part of a transaction");
 }
 
-bool Process::has_own_job(std::string_view key) const {
+bool Process::has_own_job(const Key& key) const {
   if (own_job_.empty()) own_job_ = Key{std::string(1, '\0')}.child(interpreter_.job().string()).bytes;
-  return key.find(own_job_) != std::string_view::npos;
+  return key.bytes.find(own_job_) != std::string::npos;
+}
+
+bool Process::is_scratch(const Key& key) const {
+  return (key.name() == "TMP" || key.name() == "UTILITY" || planted(Bug::any_global_is_scratch)) &&
+         has_own_job(key);
 }
 
 Session& Process::session() {
@@ -170,8 +176,16 @@ Result Process::read_page(Walk& walk) {
   return await_until(ticket, ends_read()).value_or(interrupted());
 }
 
+std::optional<Result> Process::refusal_of(const Command& command) {
+  const auto* commit = std::get_if<Commit>(&command);
+  const bool writes = !updates_of(command).empty() || std::holds_alternative<Merge>(command) ||
+                      (commit != nullptr && commit->parts > 0);
+  return writes && speculation_ != nullptr ? speculation_->refusal_of_write() : std::nullopt;
+}
+
 Result Process::execute(Command command) {
   before_awaited_call();
+  if (std::optional<Result> refusal = refusal_of(command)) return std::move(*refusal);
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
   const Instant sent = before_request();
   auto written = floor_.follows() ? spans_if_small(command) : std::nullopt;
@@ -183,6 +197,7 @@ Result Process::execute(Command command) {
 
 Result Process::execute_all(std::vector<Command> commands) {
   before_awaited_call();
+  if (std::optional<Result> refusal = refusal_of(commands.back())) return std::move(*refusal);
   session();
   return *exchange({std::make_move_iterator(commands.begin()), std::make_move_iterator(commands.end())});
 }
@@ -245,20 +260,26 @@ void Process::free_locks_at_exit() {
   if (!result->ok()) close();
 }
 
+// All the waits of a process that is ending share it.
+Instant Process::end_of_goodbye() {
+  return goodbye_ends_ = std::min(goodbye_ends_, BootClock::now() + kLongestGoodbye);
+}
+
 void Process::close() {
   if (!session_ || forked_ || std::exchange(closed_, true)) return;
   session_->hurry_counts();
   session_->cancel_lock();
-  (void)session_->start(Command(CloseSession{})).take(kLongestGoodbye);
+  (void)session_->start(Command(CloseSession{}))
+      .take(std::max(end_of_goodbye() - BootClock::now(), kLongestWait));
 }
 
 void tell_user(std::string_view code, std::string_view text) {
-  const std::string line = fmt::format("%LARCH-{}, {}\n", code, text);
-  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
+  give_notice(fmt::format("%LARCH-{}, {}", code, text));
 }
 
 void give_up(std::string_view code, std::string_view text) {
-  tell_user(code, text);
+  const std::string line = fmt::format("%LARCH-{}, {}\n", code, text);
+  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
   ::_exit(EXIT_FAILURE);
 }
 

@@ -27,6 +27,8 @@ class Speculation {
  public:
   virtual void before_awaited_call() = 0;  // Of those that change something. It may throw.
   virtual void while_waiting() = 0;        // Before postponed handlers are run.
+  // After the first of those, if the call writes. A failure is its result.
+  virtual std::optional<Result> refusal_of_write() = 0;
   virtual Floor::Follow should_follow() = 0;
 
  protected:
@@ -48,7 +50,8 @@ class Process {
   const Engine& engine() const { return interpreter_.engine(); }
   const Settings& settings() const { return settings_; }
   void cancel_lock_timer() const { engine().cancel_timer(settings_.layout.lock_timer); }
-  bool has_own_job(std::string_view key) const;  // Whether one of its subscripts is $JOB.
+  bool has_own_job(const Key& key) const;  // Whether one of its subscripts is $JOB.
+  bool is_scratch(const Key& key) const;   // And it is in ^TMP or ^UTILITY.
   // A failure if there is a transaction, for what can be no part of one.
   std::optional<Result> refusal_in_transaction() const;
 
@@ -150,6 +153,8 @@ class Process {
   void before_awaited_call() {
     if (speculation_ != nullptr) speculation_->before_awaited_call();
   }
+  std::optional<Result> refusal_of(const Command& command);
+  Instant end_of_goodbye();
   void note_routine();
   bool must_stop_waiting() const;
   Condition ends_read() const;
@@ -182,6 +187,7 @@ class Process {
   std::optional<LockCall> asking_;
   std::list<Ticket> abandoned_;     // Lock calls and their unlocks, for which the program didn't wait.
   Instant doubted_since_ = kNever;  // Its lease, with no answer since.
+  Instant goodbye_ends_ = kNever;
   uintptr_t noted_routine_ = 0;
   bool forked_ = false;
   bool exiting_ = false;
@@ -191,9 +197,9 @@ class Process {
   mutable std::string own_job_;  // As a part of a key.
 };
 
-// Writes one line to standard error, in the form of GT.M's own messages.
+// Gives a notice, in the form of GT.M's own messages.
 void tell_user(std::string_view code, std::string_view text);
-// The same, and then the process ends at once.
+// Writes such a line to standard error, and then the process ends at once.
 [[noreturn]] void give_up(std::string_view code, std::string_view text);
 
 }  // namespace larch::gtm

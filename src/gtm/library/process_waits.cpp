@@ -179,6 +179,8 @@ std::optional<Result> Process::await_dozing(Ticket& ticket, const Condition& giv
       session_->cancel_lock();
       // The stop must be served before the program hears of this, so no transaction may hold it back.
       if (speculation_ != nullptr) speculation_->while_waiting();
+      // A write is never given up, and what the program did after it must not be undone if it applies.
+      if (!gives_up && BootClock::now() < end_of_goodbye()) continue;
       return Result::failure(Status::outcome_unknown, "the process is being stopped");
     }
     // The alarm may ring just after the handlers have run, and they may set another.

@@ -7,6 +7,7 @@
 #include "gtm/setup/build_id.h"
 #include "gtm/setup/call_out_table.h"
 #include "gtm/setup/libraries.h"
+#include "gtm/setup/notices.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/proof.h"
 #include "gtm/setup/shared_folder.h"
@@ -65,8 +66,8 @@ bool can_rewind(const Installation& gtm, const SharedFolder& shared, const Layou
   });
   return true;
 } catch (const std::runtime_error& error) {
-  fmt::print(stderr, "larch: each call will be awaited, as this GT.M was not shown to rewind: {}\n",
-             error.what());
+  give_notice(fmt::format("larch: each call will be awaited, as this GT.M was not shown to rewind: {}",
+                          error.what()));
   return false;
 }
 
@@ -94,7 +95,7 @@ std::string find_cluster(const Settings& settings) {
   const std::string silence = "no agent of this release answers at " + settings.agent.string();
   if (!fs::exists(settings.folder / kDirectoryFile))
     throw std::runtime_error(silence + ": start it, or give the cluster's id as --cluster");
-  fmt::print(stderr, "larch: {} yet\n", silence);
+  give_notice(fmt::format("larch: {} yet", silence));
   while (!cluster) cluster = ask_for_cluster(settings.agent, kQuietWait);
   return *cluster;
 }

@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "base/release.h"
 #include "gtm/setup/build_id.h"
+#include "gtm/setup/notices.h"
 
 namespace larch::gtm {
 namespace fs = std::filesystem;
@@ -100,8 +101,8 @@ std::string name_for_this_build(std::string_view name) {
 fs::path keep_library(const SharedFolder& shared, const fs::path& folder) {
   if (is_build_tree()) return find_library(kLibrary);
   if (forbids_programs(folder)) {
-    fmt::print(stderr, "larch: {} is mounted noexec, so M programs must restart when Larch is upgraded\n",
-               folder.string());
+    give_notice(fmt::format("larch: {} is mounted noexec, so M programs must restart when Larch is upgraded",
+                            folder.string()));
     return find_library(kLibrary);
   }
   const std::string name = name_for_this_build(kLibrary);

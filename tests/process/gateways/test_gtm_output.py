@@ -1,10 +1,11 @@
-"""Output waits in its run, as on a slow link, and only writes under the process's own $JOB pass it."""
+"""Output waits in its run, as on a slow link, and only the process's own scratch nodes pass it."""
 
 import contextlib
 import os
 import re
 import signal
 import socket
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 
@@ -82,7 +83,8 @@ def test_more_than_a_link_holds_leaves_whole_and_in_order(gtm: Directory) -> Non
 
 
 CHANGES = ["set ^SENT=1", "set x=$increment(^SENT)", "set a(1)=1 merge ^SENT=a", "merge ^SENT=^BEGUN",
-           "tstart () set ^SENT=1 tcommit", "lock -^L set ^SENT=1"]
+           "tstart () set ^SENT=1 tcommit", "lock -^L set ^SENT=1", "set ^SENT($job)=1",
+           "if $increment(^SENT($job))", "set a(1)=1 merge ^SENT($job)=a", "merge ^SENT($job)=^BEGUN"]
 
 
 @pytest.mark.parametrize("change", CHANGES)
@@ -142,3 +144,78 @@ def test_a_write_that_blocks_and_then_fails_is_not_recorded(cluster: Cluster, gt
     m.process.stdin.close()
     m.process.wait(60)
     assert cluster.client("data", "^SENT") == "0"
+
+
+@contextlib.contextmanager
+def local_link(gtm: Directory, m: Mumps) -> Iterator[socket.socket]:
+    """As `connected`, but the kernel knows at once if this end stops reading."""
+    with socket.socket(socket.AF_UNIX) as listener, contextlib.chdir(gtm.folder):
+        listener.bind("lab")
+        listener.listen()
+        m.run('set ^A=0 open "s":(connect="lab:LOCAL":ioerror="trap"):60:"socket"')
+        with listener.accept()[0] as link:
+            yield link
+
+
+def lose_order(cluster: Cluster, gtm: Directory, rest: str, end: int = socket.SHUT_RD) -> str:
+    """The receiver stops during the commit for which an order is held."""
+    m = gtm.mumps()
+    with local_link(gtm, m) as link:
+        with outage(cluster):
+            m.start(f'set ^A=1 use "s" write "order" use $principal {rest}')
+            await_wait_for_larch(m.process)
+            time.sleep(0.5)
+            link.shutdown(end)
+        said = m.result()
+        assert m.run("set ^LATER=1 write ^LATER") == "1"
+    return said
+
+
+@pytest.mark.parametrize("change", [
+    "set ^SENT=1", "if $increment(^SENT)", "merge ^SENT=^A", "set a=1 merge ^SENT=a", "lock +^L set ^SENT=1",
+    'hang .01 close "s" set ^SENT=1', 'do &larch.merge("^SENT","^A")',
+    'do try^driver("tstart () set ^SENT=1 tcommit") trollback:$tlevel'])
+def test_the_write_that_follows_lost_output_fails(cluster: Cluster, gtm: Directory, change: str) -> None:
+    assert lose_order(cluster, gtm, change).startswith("error ")
+    assert cluster.client("data", "^SENT") == "0"
+
+
+@pytest.mark.parametrize("use", ["write 1", "read x"])
+def test_but_none_does_once_the_device_has_told_the_program(cluster: Cluster, gtm: Directory,
+                                                            use: str) -> None:
+    rest = f'hang .01 use "s":ioerror="notrap" {use} use $principal set ^LOG="gone" write ^LOG'
+    assert lose_order(cluster, gtm, rest, socket.SHUT_RDWR) == "gone"
+
+
+def test_nothing_is_held_for_a_receiver_that_has_stopped_reading(cluster: Cluster, gtm: Directory) -> None:
+    m = gtm.mumps()
+    with local_link(gtm, m) as link:
+        link.shutdown(socket.SHUT_RD)
+        assert "SOCKWRITE" in m.run('new $etrap set $etrap="use $p do failed^driver" '
+                                    'set ^A=1 use "s" write "order" set ^SENT=1')
+    assert cluster.client("data", "^SENT") == "0"
+
+
+def test_a_flush_joins_only_what_a_pipe_keeps_whole(gtm: Directory) -> None:
+    reader, writer = os.pipe2(os.O_DIRECT)  # Each read then gives one write, or PIPE_BUF of it.
+    code = 'use $p:nowrap for i=1:1:500 set ^TMP($job)=i,$x=0 write $justify(i,99)_$char(10) set $x=0'
+    with subprocess.Popen([gtm.environment["gtm_dist"] + "/mumps", "-run", "%XCMD", code],
+                          env=gtm.environment, stdin=subprocess.DEVNULL, stdout=writer):
+        os.close(writer)
+        pieces = list(iter(lambda: os.read(reader, 1 << 16), b""))
+    os.close(reader)
+    assert b"".join(pieces).decode() == "".join(f"{i:>99}\n" for i in range(1, 501))
+    assert all(piece.endswith(b"\n") for piece in pieces)
+
+
+def test_a_notice_never_enters_the_reply_of_a_server_that_inetd_has_started(cluster: Cluster,
+                                                                            gtm: Directory) -> None:
+    client, connection = socket.socketpair()
+    with client:
+        with connection, outage(cluster):
+            server = subprocess.Popen(
+                [gtm.environment["gtm_dist"] + "/mumps", "-run", "%XCMD", 'write "Ada"'], env=gtm.environment,
+                stdin=connection, stdout=connection, stderr=connection)
+            time.sleep(6.5)
+        assert client.makefile().read().strip() == "Ada"
+        assert server.wait(60) == 0

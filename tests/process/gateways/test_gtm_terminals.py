@@ -314,26 +314,53 @@ def test_a_stop_in_a_commit_lets_out_what_was_held_for_the_principal_device(clus
         assert m.result() == "order"
 
 
-def kill_for_want_of_memory(process):
-    """As Linux does, with every child that shares its memory."""
-    proc = Path(f"/proc/{process.pid}")
-    for child in (proc / f"task/{process.pid}/children").read_text().split():
-        if Path(f"/proc/{child}/maps").read_text() == (proc / "maps").read_text():
-            os.kill(int(child), signal.SIGKILL)
-    process.kill()
-
-
-@pytest.mark.parametrize("kill", [subprocess.Popen.kill, kill_for_want_of_memory])
-def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device(cluster, gtm, other, kill):
+def test_what_was_held_for_the_principal_device_has_left_before_the_commit_does(cluster, gtm):
     m = gtm.mumps()
     m.run("set ^A=0")
     with outage(cluster):
         m.start('tstart  write "order",! set ^SENT=1 tcommit')
-        await_wait_for_larch(m.process)
-        time.sleep(1)
-        await_wait_for_larch(m.process)  # The first may have been a passing wait.
-        m.process.send_signal(signal.SIGSTOP)  # So that the commit applies, and it never hears.
-        os.waitpid(m.process.pid, os.WUNTRACED)
-    wait_for(lambda: other.run("write $data(^SENT)") == "1")
-    kill(m.process)
-    assert m.process.stdout.read() == b"order\n"
+        assert m.result() == "order"
+
+
+def test_a_stop_in_a_slow_commit_keeps_what_was_written_to_a_terminal(cluster, gtm, other):
+    printer, line = os.openpty()
+    with open(printer, "rb", buffering=0) as paper, open(line, "wb"):
+        gtm.environment["TERM"] = "dumb"
+        m = gtm.mumps()
+        m.run(f'set ^A=0,printer="{os.ttyname(line)}" open printer')
+        with outage(cluster):
+            m.start('lock +^ORDER use printer write "label",! set ^ORDER="sent" lock  for  set idle=1')
+            await_wait_for_larch(m.process)
+            time.sleep(0.3)
+            m.process.terminate()
+            time.sleep(0.3)
+        assert m.process.wait(60) == FORCEDHALT
+        assert other.run('lock +^ORDER write $get(^ORDER,"due")') == "due" or (
+            select.select([paper], [], [], 5)[0] and b"label" in paper.read(99))
+
+
+@pytest.mark.parametrize("stray", [signal.SIGUSR1, signal.SIGSTOP])
+def test_no_signal_to_a_courier_loses_its_output_or_holds_up_the_commit(cluster, gtm, other, stray):
+    other.run("lock +^PAT")
+    clerk = Clerk(gtm, "save", "use $principal:nowrap",
+                  ['tstart  set $ztimeout=9999,number=1 write "Saving",?1700,?3400', SAVE_ORDER])
+    children = Path(f"/proc/{clerk.process.pid}/task/{clerk.process.pid}/children")
+    with clerk.keyboard:
+        try:
+            clerk.type("\r")
+            await_waiter(cluster, "^PAT")
+            clerk.type(PAUSE)
+            time.sleep(0.5)
+            other.run("lock")
+            while not (found := children.read_text()):  # It may be hit before it has its own program.
+                assert clerk.process.poll() is None
+            courier = int(found.split()[0])
+            os.kill(courier, stray)
+            wait_for(lambda: other.run("write $data(^ORD)") == "1")
+            os.kill(courier, signal.SIGCONT)
+            clerk.type(GO_ON)
+            clerk.expect("Saved 1")
+            assert clerk.screen.count("Saving") == 1
+        finally:
+            clerk.process.kill()
+            clerk.process.wait()

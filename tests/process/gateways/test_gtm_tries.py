@@ -1,14 +1,11 @@
 """Each try of an M transaction sees one instant, and ends once, however it is left. And some try is last."""
 
-import os
 import signal
 import socket
 import time
-from pathlib import Path
 
 import pytest
 
-from agent_faults import outage
 from cluster import wait_for
 from gtm_runs import outcomes, with_runs
 from known_issues import known_issue, promised
@@ -269,30 +266,6 @@ def test_a_bare_tstart_that_retries_a_lock_serves_an_interrupt(gtm):
     assert not m.finished(within=4)
     m.process.send_signal(signal.SIGUSR1)
     assert m.result(within=40) == "1"
-
-
-@pytest.mark.parametrize("stray", [signal.SIGUSR1, signal.SIGSTOP, signal.SIGKILL])
-def test_no_signal_to_a_courier_loses_or_holds_up_its_output(cluster, gtm, stray):
-    m = gtm.mumps()
-    m.run("set ^A=0")
-    children = Path(f"/proc/{m.process.pid}/task/{m.process.pid}/children")
-    with outage(cluster):
-        m.start('tstart  write "order",! set ^SENT=1 tcommit')
-        wait_for(children.read_text)
-        os.kill(int(children.read_text()), stray)
-    assert m.process.communicate(timeout=60)[0] == b"order\n\n"  # The driver ends each answer too.
-
-
-def test_nor_does_a_stop_before_the_courier_has_its_own_program(cluster, gtm):
-    for _ in range(10):  # Only some of them hit that moment.
-        m = gtm.mumps()
-        m.run("set ^A=0")
-        with open(f"/proc/{m.process.pid}/task/{m.process.pid}/children") as children, outage(cluster):
-            m.start('tstart  write "order",! set ^SENT=1 tcommit')
-            while not (child := os.pread(children.fileno(), 100, 0)):
-                assert m.process.poll() is None
-            os.kill(int(child), signal.SIGSTOP)
-        assert m.process.communicate(timeout=60)[0] == b"order\n\n"
 
 
 @pytest.mark.parametrize("signals", [[signal.SIGUSR1], [signal.SIGSTOP, signal.SIGCONT]])

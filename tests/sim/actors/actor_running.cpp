@@ -100,7 +100,7 @@ Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
     case 16:
     case 17:
       return [key = draw_key(), value = draw_value(), way = random_.below(4)](Mumps& m) {
-        const Key own = Key::of(key.name()).child(m.job());
+        const Key own = Key::of(key.depth() == 1 ? key.name() : "TMP").child(m.job());
         m.print(m.get(own) + ";");
         if (way == 0) return m.kill(own);
         way == 1 ? void(m.update(Increment{own.child(1)})) : m.set(own, value.substr(0, 8));
@@ -166,10 +166,12 @@ Mumps::Program Actor::draw_review() {
 
 void Actor::run_program() {
   if (!mumps_ || mumps_->state() == SessionState::expired || mumps_->state() == SessionState::closed) {
-    mumps_ = std::make_unique<Mumps>(timeline_, history_, process_, core_,
-                                     Mumps::Options{.runs = !random_.one_in(8),
-                                                    .lie_odds = random_.one_of<uint64_t>({0, 0, 10}),
-                                                    .reopens = history_.diaries().size() % 2 == 0});
+    mumps_ = std::make_unique<Mumps>(
+        timeline_, history_, process_, core_,
+        Mumps::Options{.runs = !random_.one_in(8),
+                       .lie_odds = random_.one_of<uint64_t>({0, 0, 10}),
+                       .reopens = history_.diaries().size() % 2 == 0,
+                       .failing_flush = history_.diaries().size() % 3 == 0 ? 2U : 0U});
   }
   std::vector<Lock> locked;
   const Mumps::Program body = random_.one_in(4) ? draw_review() : draw_lines(locked, 0);

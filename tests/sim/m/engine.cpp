@@ -134,6 +134,10 @@ Result SimulatedEngine::or_raise(bool is_resumed, absl::FunctionRef<Result()> wo
     } catch (const gtm::EngineError& error) {
       error.code() == gtm::kRestartCode ? restart() : raise(error.status());
     } catch (const Error& error) {
+      if (std::string_view(error.what()).find("output") != std::string_view::npos) {
+        timeline.tally("writes refused after lost output");
+        has_lost_output = false;
+      }
       raise(error.status());
     } catch (const gtm::Runs::Leave&) {  // NOLINT(bugprone-empty-catch)
     }
@@ -238,6 +242,7 @@ void SimulatedEngine::record(Deed deed) {
 
 Attempt SimulatedEngine::attempt_of(const Command& request, const Caller& sender) {
   const size_t write = sender.diary().writes.size();
+  check_output_has_left(request);
   const auto* commit = std::get_if<Commit>(&request);
   if (commit == nullptr) {
     if (!writing || codec::encode(*writing) != codec::encode(request)) return {};
@@ -266,10 +271,20 @@ Attempt SimulatedEngine::attempt_of(const Command& request, const Caller& sender
   return attempt;
 }
 
+void SimulatedEngine::check_output_has_left(const Command& request) const {
+  // A group only tests the agent's rights.
+  if (spans_written(request).empty() || std::holds_alternative<Atomic>(request)) return;
+  if (has_lost_output) timeline.fail("job {} wrote after output that was lost", job);
+  if (!runs->is_open() && shown != memory.printed)
+    timeline.fail("job {} passed its output: it awaited a write", job);
+}
+
 // The process may die after this commit, and before its output leaves.
 void SimulatedEngine::check_what_passes_output(const std::vector<Deed>& run) {
   const auto is_output = [](const Deed& deed) { return std::holds_alternative<Output>(deed); };
-  const auto is_own = [this](const Key& key) { return std::ranges::count(key.subscripts(), job) > 0; };
+  const auto is_own = [this](const Key& key) {
+    return key.name() == "TMP" && std::ranges::count(key.subscripts(), job) > 0;
+  };
   for (const Deed& deed : std::span(std::ranges::find_if(run, is_output), run.end())) {
     const auto* command = std::get_if<Command>(&deed);
     if (command == nullptr) continue;
@@ -283,9 +298,12 @@ void SimulatedEngine::check_what_passes_output(const std::vector<Deed>& run) {
   }
 }
 
-void SimulatedEngine::show(std::string_view bytes) {
+bool SimulatedEngine::show(std::string_view bytes) {
   shown += bytes;
   for (const size_t step : std::exchange(held_steps, {})) trace.steps.at(step).time = timeline.now();
+  const bool fails = options.failing_flush > 0 && ++flushes % options.failing_flush == 0;
+  has_lost_output |= fails;
+  return !fails;
 }
 
 // The program is outside any transaction, and waits for input.

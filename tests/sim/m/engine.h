@@ -91,7 +91,7 @@ struct SimulatedEngine {
   void record(Deed deed);
   // What a request that is about to be sent stands for.
   Attempt attempt_of(const Command& request, const Caller& sender);
-  void show(std::string_view bytes);
+  bool show(std::string_view bytes);  // That were held. False if the device fails.
   void check_while_idle();
 
   Timeline& timeline;
@@ -116,7 +116,8 @@ struct SimulatedEngine {
   Duration resolution{};
   Duration processor_time{};
   std::string shown;  // What has reached its devices.
-  std::optional<std::string> with_courier;
+  size_t flushes = 0;
+  bool has_lost_output = false;      // And the program has had no error since.
   std::vector<size_t> held_steps;    // A run's outputs, whose time is when they leave.
   bool had_locks_at_output = false;  // If not, an unlock does nothing.
 
@@ -140,6 +141,7 @@ struct SimulatedEngine {
   Result run(const Task& program);
   void resume_after(Duration delay);
   std::vector<Hold> holds() const;
+  void check_output_has_left(const Command& request) const;
   void check_what_passes_output(const std::vector<Deed>& run);
 
   Fiber fiber_;

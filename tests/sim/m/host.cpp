@@ -201,28 +201,19 @@ void sleep_for(Duration span) {
   for (const Instant end = BootClock::now() + span; BootClock::now() < end;) engine().wait_until(end);
 }
 
-// Output, to pipes that always have room.
+// Output, to pipes that always have room, though they may fail.
 bool can_hold_output(int /*descriptor*/) { return true; }
 size_t room_in_link(int /*descriptor*/) { return 32; }  // So that runs fill it.
 bool is_terminal(int /*descriptor*/) { return false; }
 bool is_full(int /*descriptor*/) { return false; }
-void write_fully(int /*descriptor*/, std::string_view bytes) { engine().show(bytes); }
+bool write_fully(int /*descriptor*/, std::string_view bytes) { return engine().show(bytes); }
+FileId file_behind(int descriptor) { return {0, descriptor}; }
 
 OutputMayBlock::OutputMayBlock() { std::abort(); }
 OutputMayBlock::~OutputMayBlock() { std::abort(); }
 
-bool courier::are_any_at_work() { return engine().with_courier.has_value(); }
-void courier::dismiss() { engine().with_courier.reset(); }
-
-bool courier::hire(int /*descriptor*/, std::string_view bytes) {
-  engine().with_courier = bytes;
-  return true;
-}
-
-std::string_view courier::release() {
-  engine().shown += std::exchange(engine().with_courier, std::nullopt).value();
-  return {};
-}
+bool courier::are_any_at_work() { return false; }
+std::string_view courier::carry(int /*descriptor*/, std::string_view /*bytes*/) { std::abort(); }
 
 }  // namespace larch::gtm
 // NOLINTEND(readability-convert-member-functions-to-static)

@@ -162,7 +162,7 @@ void Mumps::merge(const Merge& merge) {
   engine.command([&](bool is_resumed) {
     engine.or_raise(is_resumed, [&] {
       engine.writing = merge;
-      engine.runs->want(engine.process->has_own_job(merge.destination.bytes));
+      engine.runs->want(engine.process->is_scratch(merge.destination));
       return or_throw(engine.runs->merge(merge));
     });
     engine.record(Command(merge));

@@ -19,6 +19,7 @@ class Mumps {
     bool runs = true;
     uint64_t lie_odds = 0;  // That a run gets a false guess in place of a cached answer.
     bool reopens = false;
+    size_t failing_flush = 0;  // Every so many flushes of held output fail.
   };
   struct Counts {
     int commits = 0;

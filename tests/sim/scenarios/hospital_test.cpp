@@ -106,7 +106,8 @@ TEST_P(Hospital, TheThirtyActionsWaitNoMoreOftenThanToday) {
     void TestBody() override {
       for (const auto& [action, waits] : waits_of_thirty(/*uses_transactions=*/false)) {
         RecordProperty(action, fmt::format("{}", waits));
-        EXPECT_LE(waits, (action == "send" ? 4 : 2) + kChance) << action;  // That one has three counters.
+        // One has three counters, and one sets a node that is no scratch after its greeting.
+        EXPECT_LE(waits, (action == "send" ? 4 : action == "signon" ? 3 : 2) + kChance) << action;
         waits_in_all += waits;
       }
       TearDown();

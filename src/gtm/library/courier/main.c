@@ -14,7 +14,6 @@ int main(void) {
 
   char bytes[PIPE_BUF + 1];
   ssize_t size = 0;
-  // The end of these comes when the parent releases it, or dies.
   for (ssize_t count = 0; (count = read(kParent, bytes + size, sizeof bytes - size)) > 0;) size += count;
   poll(&(struct pollfd){.fd = kEarlierCourier}, 1, -1);
 

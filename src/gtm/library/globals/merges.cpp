@@ -122,11 +122,11 @@ Result Merging::set(Set set) {
   if (source_) {
     const size_t below = last_read_.bytes.size() - source_->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
-    runs.want(process_.has_own_job(destination.bytes));
+    runs.want(process_.is_scratch(destination));
     is_read_ = true;
     return or_throw(runs.merge({std::move(destination), *std::exchange(source_, std::nullopt)}));
   }
-  is_scratch_ = is_scratch_ && process_.has_own_job(set.key.bytes);
+  is_scratch_ = is_scratch_ && process_.is_scratch(set.key);
   groups_.add(std::move(set));
   return {};
 }

@@ -32,11 +32,9 @@ struct Errand {
   int device = -1;
   size_t size = 0;
   size_t done = 0;  // Once it is reaped.
-  std::array<char, PIPE_BUF> bytes{};
 };
 // One for held output, and one for the engine's own flush behind it.
 std::array<Errand, 2> errands;
-Errand* last = errands.data();
 
 // Negative if a signal has broken the wait.
 int await_end(const Errand& errand, int milliseconds) {
@@ -114,37 +112,25 @@ bool are_any_at_work() {
   return are_any;
 }
 
-bool hire(int descriptor, std::string_view bytes) {
+std::string_view carry(int descriptor, std::string_view bytes) {
   const bool is_second = are_any_at_work();
   Errand& errand = errands[is_second ? 1 : 0];
   std::array<int, 2> ends{};
-  if (errand.child != 0 || bytes.size() > errand.bytes.size() ||
+  if (errand.child != 0 || bytes.size() > PIPE_BUF ||
       ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    return false;
-  const net::Descriptor its_end(ends[1]);
-  errand = {.link = ends[0], .device = descriptor};
-  errand.size = bytes.copy(errand.bytes.data(), bytes.size());
-  if (::write(errand.link, bytes.data(), bytes.size()) == std::ssize(bytes))
-    errand.child = start(its_end.get(), descriptor, is_second ? errands[0].link : -1);
+    return bytes;
+  errand = {.link = ends[0], .device = descriptor, .size = bytes.size()};
+  if (::write(errand.link, bytes.data(), bytes.size()) == std::ssize(bytes) &&
+      ::shutdown(errand.link, SHUT_WR) == 0)
+    errand.child = start(ends[1], descriptor, is_second ? errands[0].link : -1);
+  ::close(ends[1]);
   if (errand.child == 0) ::close(errand.link);
-  last = &errand;
-  return errand.child != 0;
-}
-
-std::string_view release() {
-  if (last->child != 0) ::shutdown(last->link, SHUT_WR);
-  while (await_end(*last, 0) <= 0 && !is_stuck(*last)) {
-    ::kill(last->child, SIGCONT);
-    await_end(*last, kNextLookMs);
+  while (await_end(errand, 0) <= 0 && !is_stuck(errand)) {
+    ::kill(errand.child, SIGCONT);
+    await_end(errand, kNextLookMs);
   }
   are_any_at_work();
-  if (last->child != 0) return {};
-  return std::string_view(last->bytes.data(), last->size).substr(last->done);
-}
-
-void dismiss() {
-  if (await_end(*last, 0) <= 0) ::kill(last->child, SIGKILL);
-  reap(*last);
+  return errand.child != 0 ? std::string_view() : bytes.substr(errand.done);
 }
 
 bool await_all() {

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "gtm/library/host.h"
+#include "gtm/library/engine/signals.h"
 #include "gtm/library/runs/courier.h"
 
 namespace larch::gtm {
@@ -21,22 +21,25 @@ constexpr Duration kLatestFlush = 1s;
 }  // namespace
 
 bool HeldOutput::join_run(int descriptor, std::string_view bytes) {
-  LARCH_CHECK(since_ == kNever && !has_courier_);
+  LARCH_CHECK(since_ == kNever && !has_unheard_loss());
   if (planted(Bug::rewind_passes_output)) return false;
   if (bytes_.empty()) {
     descriptor_ = descriptor;
     room_ = courier::are_any_at_work() ? 0 : room_in_link(descriptor);
   }
   if (descriptor != descriptor_ || bytes.empty() || bytes_.size() + bytes.size() > room_) return false;
+  if (pieces_.empty() || bytes_.size() + bytes.size() - pieces_.back() > PIPE_BUF)
+    pieces_.push_back(bytes_.size());
   bytes_ += bytes;
   return true;
 }
 
 bool HeldOutput::take(int descriptor, std::string_view bytes) {
-  if (bytes_.size() + bytes.size() > PIPE_BUF || has_courier_) return false;
+  if (bytes_.size() + bytes.size() > PIPE_BUF) return false;
   if (bytes_.empty()) {
     if (!can_hold_output(descriptor) || courier::are_any_at_work()) return false;
     descriptor_ = descriptor;
+    pieces_ = {0};
     begin_hold();
     had_room_ = true;
   }
@@ -67,21 +70,15 @@ bool HeldOutput::is_stuck(bool holds_flush) {
   return is_for_opened_device() ? would_block() : holds_flush && !had_room_;
 }
 
-void HeldOutput::before_commit() {
-  if (!has_courier_ && !bytes_.empty() && !is_for_opened_device())
-    has_courier_ = courier::hire(descriptor_, bytes_);
-}
-
 bool HeldOutput::take_late(int descriptor, std::string_view bytes) {
   if (late_until_ == Instant{} || descriptor > STDERR_FILENO) return false;
-  if (BootClock::now() >= std::exchange(late_until_, {}) || !courier::hire(descriptor, bytes)) return false;
-  courier::release();
-  return true;
+  return BootClock::now() < std::exchange(late_until_, {}) &&
+         courier::carry(descriptor, bytes).size() < bytes.size();
 }
 
 void HeldOutput::discard() {
-  if (std::exchange(has_courier_, false)) courier::dismiss();
   bytes_.clear();
+  pieces_.clear();
   since_ = kNever;
 }
 
@@ -89,15 +86,29 @@ Instant HeldOutput::due() const {
   return since_ == kNever ? kNever : std::min(since_ + kLongestHold, last_wait_ + kLongestWithoutWait);
 }
 
-// If the reader has gone, the engine's next write fails too.
 void HeldOutput::flush() {
-  if (would_block()) {
-    before_commit();
-    if (had_room_) late_until_ = BootClock::now() + kLatestFlush;
-  }
-  if (std::exchange(has_courier_, false)) bytes_ = courier::release();
-  write_fully(descriptor_, bytes_);
+  if (!deliver() && !planted(Bug::forget_lost_output)) lost_to_ = file_behind(descriptor_);
   discard();
+}
+
+bool HeldOutput::deliver() {
+  if (would_block() && !is_for_opened_device()) {
+    if (had_room_) late_until_ = BootClock::now() + kLatestFlush;
+    if (bytes_.empty()) return true;
+    // Otherwise it is left to the courier only at a paused screen, which a file would have been ahead of.
+    return write_fully(descriptor_, courier::carry(descriptor_, bytes_)) &&
+           !(is_told_to_stop() && courier::are_any_at_work());
+  }
+  for (size_t piece = 0; piece < pieces_.size(); ++piece) {
+    const size_t end = piece + 1 < pieces_.size() ? pieces_[piece + 1] : bytes_.size();
+    if (!write_fully(descriptor_, std::string_view(bytes_).substr(0, end).substr(pieces_[piece])))
+      return false;
+  }
+  return true;
+}
+
+void HeldOutput::on_device_ended(int descriptor) {
+  if (lost_to_ && lost_to_ == file_behind(descriptor)) lost_to_.reset();
 }
 
 }  // namespace larch::gtm

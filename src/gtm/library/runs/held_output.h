@@ -1,13 +1,20 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
+#include "gtm/library/host.h"
 
 namespace larch::gtm {
 
-// Output for one device that waits for a commit, as if it were slow to arrive.
+// Output for one device that waits for a commit, as if it were slow to arrive. The engine believes that it
+// has been written.
+//
+// Invariant: no write is sent to the cluster while output that came before it is held, or has been lost
+// without the program's hearing of that. Only the process's own scratch nodes may pass what a run holds.
 class HeldOutput {
  public:
   bool empty() const { return bytes_.empty(); }
@@ -15,14 +22,12 @@ class HeldOutput {
   // have.
   bool join_run(int descriptor, std::string_view bytes);
 
-  // From here on they are for an awaited transaction, whose later writes and locks pass its output.
+  // From here on they are for an awaited transaction, whose output leaves just before its commit.
   // False unless it goes to a terminal, a pipe, a socket or the standard output, with room for it.
   bool take(int descriptor, std::string_view bytes);
   void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
   Instant due() const;                               // By when it must leave, or kNever.
   void begin_hold();                                 // Also of what the engine has yet to flush.
-  bool is_for_opened_device() const;                 // And not for the principal one.
-  void before_commit();                              // From then on it leaves even if the process is killed.
   // Whether the principal device would block a first write.
   bool lacks_room(int descriptor) const;
   // Whether the process would be blocked in a write by now, had nothing been held, or else will be at its
@@ -34,17 +39,29 @@ class HeldOutput {
   void discard();
   void flush();  // A transaction's doesn't wait for a paused screen.
 
+  // Whether a flush has failed, and the program has yet to hear of it. A rewind would make it forget, so no
+  // checkpoint may be taken meanwhile.
+  bool has_unheard_loss() const { return lost_to_.has_value(); }
+  bool take_unheard_loss() { return std::exchange(lost_to_, std::nullopt).has_value(); }
+  // The program has found that device broken by itself, so what it writes next records no success.
+  void on_device_ended(int descriptor);
+
  private:
-  bool would_block() const;  // If it were let out now.
+  bool is_for_opened_device() const;  // And not for the principal one.
+  bool would_block() const;           // If it were let out now.
+  bool deliver();
 
   int descriptor_ = -1;
   std::string bytes_;
+  // Where each piece of those begins. A device keeps a write of up to PIPE_BUF apart from other processes'
+  // writes, so a piece is as many of the program's own as fit in that.
+  std::vector<size_t> pieces_;
   size_t room_ = 0;  // For a run's.
   Instant since_ = kNever;
   Instant last_wait_;
-  bool has_courier_ = false;
   bool had_room_ = false;  // At some time since the hold began.
   Instant late_until_;
+  std::optional<FileId> lost_to_;
 };
 
 }  // namespace larch::gtm

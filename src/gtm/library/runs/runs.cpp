@@ -84,7 +84,7 @@ bool Runs::can_checkpoint(int held_signal) {
   }
   // Or the signal that ended the last run would end each later one too.
   run_postponed_handlers(held_signal);
-  return !is_told_to_stop() && process_.has_lasting_session();
+  return !is_told_to_stop() && !output_.has_unheard_loss() && process_.has_lasting_session();
 }
 
 void Runs::want(bool is_scratch) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "base/planted.h"
 #include "client/runs/run.h"
 #include "gtm/library/host.h"
 #include "gtm/library/process.h"
@@ -22,7 +23,7 @@ namespace larch::gtm {
 
 // Lets the program go on past its writes and locks without waiting, and commits each such run as one
 // transaction. If that is refused, the process is rewound. Output waits in the run, and leaves after its
-// commit. The process may die in between, so only writes under its own $JOB may follow output in one run.
+// commit. The process may die in between, so only its scratch nodes may follow output in one run.
 // Outside a run, each call is awaited. Call it with signals postponed.
 class Runs final : rewind::Owner, Speculation {
  public:
@@ -76,10 +77,8 @@ class Runs final : rewind::Owner, Speculation {
   void after_rollback() { order_input(); }  // The same.
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
-  // Whether it holds output for another system, which the commit may record as sent. The process could die
-  // before it hears of that commit, so the guard must end first.
-  bool owes_output() const { return output_.is_for_opened_device(); }
-  void before_guarded_commit() { output_.before_commit(); }
+  // Whether it holds output, which the commit may record as sent. So the guard must end first.
+  bool owes_output() const { return !output_.empty() && !planted(Bug::transaction_passes_output); }
   bool has_met_write() const { return has_met_write_; }  // Whether that is why the last try was lost.
   bool is_first_guarded_try() const { return !has_lost_guarded_; }
   void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
@@ -146,6 +145,7 @@ class Runs final : rewind::Owner, Speculation {
   void after_clock(int64_t second) override;
   Floor::Follow should_follow() override;
   void before_awaited_call() override;
+  std::optional<Result> refusal_of_write() override;
   void while_waiting() override;
 
   bool is_enabled() const { return process_.settings().runs; }

@@ -60,12 +60,13 @@ Result Runs::read_in_run(const Read& read) {
 
 Result Runs::update(Update update) {
   auto* const sum = std::get_if<Increment>(&update);
-  const bool is_scratch = (sum != nullptr || has_output()) && process_.has_own_job(key_of(update).bytes);
+  const Key& key = key_of(update);
+  const bool is_scratch = has_output() && process_.is_scratch(key);
   if (sum != nullptr && is_enabled() && !is_in_transaction_()) {
     if (!is_scratch && !planted(Bug::sum_passes_output)) let_output_out();
-    if (!counters_.take_if_quiet(
-            sum->key, is_scratch || (is_open() && process_.try_read(Get{sum->key}, Process::When::early))))
-      return increment(std::move(*sum));
+    const bool seems_quiet =
+        process_.has_own_job(key) || (is_open() && process_.try_read(Get{key}, Process::When::early));
+    if (!counters_.take_if_quiet(key, seems_quiet)) return increment(std::move(*sum));
   }
   want(is_scratch);
   if (!is_open()) return process_.execute(std::move(update));

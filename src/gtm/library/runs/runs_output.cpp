@@ -26,6 +26,11 @@ void Runs::let_output_out() {
   if (has_output()) cut("write");
 }
 
+std::optional<Result> Runs::refusal_of_write() {
+  if (!output_.take_unheard_loss()) return std::nullopt;
+  return Result::failure(Status::invalid, "the output that came before this could not be written");
+}
+
 bool Runs::holds(int descriptor, std::string_view bytes) {
   const SignalsPostponed postponed;
   if (mode_ == Mode::idle) return output_.take_late(descriptor, bytes);

@@ -155,7 +155,6 @@ bool Transactions::commit(uintptr_t depth) {
     if (!succeeds(Step::check)) return false;
     runs_.end_guard();
   }
-  if (shared_.has_writes()) runs_.before_guarded_commit();
   if (!succeeds(Step::commit)) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();

@@ -1,0 +1,27 @@
+# A write applies only after the output before it
+
+**Problem.** [Held output](output-in-runs.md) let a program record what never left, in four ways: after [a failed flush](bugs/failed-flush-records-order.md), at [a stop](bugs/stop-drops-terminal-order.md), in [any global with its `$JOB`](bugs/killed-job-records-unsent-output.md), and in [a bare `TSTART`](bugs/container-end-loses-held-output.md).
+
+**Rule.** Only `^TMP` and `^UTILITY` under the process's own `$JOB` pass output. Any other write is sent only once that output has been written without error.
+
+## Which writes may pass
+
+| Option | A screen on a pipe | |
+|---|---:|---|
+| None | 13.6 trips | Exact, and too slow |
+| Any node with `$JOB` | 1 | It was so. Interfaces keep their notes in `^XTMP(name,$JOB)`. |
+| **`^TMP` and `^UTILITY`** | 1 | Chosen. By M's conventions these die with their job. |
+
+## Who hears of a failed flush
+
+The engine has been told that the write succeeded, so its error can't be raised in its place.
+
+| Option | Why, or why not |
+|---|---|
+| Only the write that waited for the flush fails | `write order lock -^ORDER set ^SENT=1` still records it, as does a `HANG` or a `CLOSE` in between. |
+| The next write always fails | A server whose client has gone reads an end of file, and its cleanup then fails. |
+| **The next write fails, unless the device has told the program** | Chosen. It tells by a failed write, an ended read or a hang-up. |
+
+No checkpoint is taken while a loss is unheard. So no rewind can forget it, and each write is then an awaited call, which is tested in one place.
+
+A program that ignores its socket's errors can now get one from Larch. That needs a reader that goes within one commit: one that has gone already is found before anything is held.
