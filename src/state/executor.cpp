@@ -201,7 +201,7 @@ void Executor::handle(const RaiseFormat& raise) {
         fmt::format("the log goes on in format {}, and this program reads up to format {}", raise.to,
                     tables_.options.newest_format));
   }
-  Locks::raise_format(tables_.locks, tables_.options, tables_.ledger, raise.to);
+  Locks::raise_format(tables_.locks, tables_.options, tables_.ledger, tables_.shares, raise.to);
   grant_waits();
 }
 
@@ -375,7 +375,8 @@ Status Executor::resume_or_open(const wire::Open& open, SessionId& id) {
     tables_.sessions.renew(*session, tables_.now);
     return Status::ok;
   }
-  if (is_too_long(open.owner) || tables_.sessions.live_count() >= tables_.options.max_sessions) {
+  if (is_too_long(open.owner) || !tables_.shares.has_room(open.owner.certificate.value, Stock::sessions, 1,
+                                                          tables_.options.max_sessions)) {
     return Status::limit;
   }
   id = outcome_.opened.emplace_back(tables_.sessions.open(open, tables_.now).summary()).id;

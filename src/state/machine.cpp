@@ -296,6 +296,8 @@ void Machine::check_invariants() const {
   tables.sessions.check_invariants();
   tables.locks->check_invariants();
   tables.merges.check_invariants();
+  LARCH_CHECK(tables.shares.total(Stock::sessions) == tables.sessions.live_count() &&
+              tables.shares.total(Stock::views) == tables.views.size());
   size_t holds = 0;
   size_t waits = 0;
   for (const auto& [id, session] : tables.sessions.live()) {

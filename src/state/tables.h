@@ -18,11 +18,11 @@ struct Tables {
         options(chosen),
         ledger(options, rows),
         now(rows.only<ClusterTime>(Table::clock)),
-        sessions(options, ledger, rows),
-        locks(Locks::load(options, ledger, rows)),
+        sessions(options, ledger, shares, rows),
+        locks(Locks::load(options, ledger, shares, rows)),
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
-        views(options, ledger, rows, tree.recorder().position()),
+        views(options, ledger, shares, rows, tree.recorder().position()),
         parts(options, ledger, rows, tree.pending(), merges),
         notebook(ledger, rows) {}
 
@@ -30,6 +30,7 @@ struct Tables {
   const Options options;
   Ledger ledger;
   ClusterTime now;
+  Shares shares{ledger};
   SessionTable sessions;
   std::unique_ptr<Locks> locks;
   TreeWriter tree;

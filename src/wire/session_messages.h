@@ -46,15 +46,18 @@ struct Credentials {
 // For operators only. Each text is at most kMaxOwnerText bytes.
 inline constexpr size_t kMaxOwnerText = 255;
 inline constexpr size_t kMaxLabelBytes = 64;
+using CertificateHash = uint64_t;  // Of its name.
+
 struct Owner {
   std::string machine;
   uint32_t process = 0;
   std::string user;
   std::string program;
-  std::string release;          // Of the library, which fills it in.
-  Since<8, std::string> label;  // Whom it works for now, in its program's words. Any bytes.
+  std::string release;                    // Of the library, which fills it in.
+  Since<8, std::string> label;            // Whom it works for now, in its program's words. Any bytes.
+  Since<9, CertificateHash> certificate;  // Of the agent that opened it. The leader fills it in.
   LARCH_FIELDS(machine, process, user, program)
-  LARCH_ADDED_FIELDS(release, label)
+  LARCH_ADDED_FIELDS(release, label, certificate)
 };
 
 struct JobInfo {

@@ -1,5 +1,7 @@
 #include "server/rights/warden.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <iterator>
 #include <set>
@@ -116,6 +118,9 @@ void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* 
       message = wire::Request(std::move(*request));
   } else if (auto* attach = std::get_if<wire::Attach>(&message)) {
     attach->rights = rights;
+  } else if (auto* open = std::get_if<wire::Open>(&message); open != nullptr && format_ >= state::kFormat9) {
+    const std::string certificate = gatekeeper_.certificate_of(path);
+    open->owner.certificate = {XXH3_64bits(certificate.data(), certificate.size())};
   } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
     reads->came_by = {path.connection.value, path.channel.value};
     if (rights) screen(now, path, rights, *reads, leader);

@@ -16,7 +16,8 @@ class Warden {
       : gatekeeper_(gatekeeper), scribe_(scribe), counters_(counters), sessions_(sessions), format_(format) {}
 
   // Every server calls this before it does anything else with the message. Reads and an Attach get their
-  // `rights`. On the leader a forbidden request becomes a refusal, which is logged and so uses up its number.
+  // `rights`, and an Open its `certificate`. On the leader a forbidden request becomes a refusal, which is
+  // logged and so uses up its number.
   void screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader);
   // A keeper's deposits are logged unscreened if the leader is lost.
   bool admits(Path path, wire::Deposit& deposit) const;

@@ -23,8 +23,9 @@ bool is_held_for_life(const LockNode& node) {
 
 }  // namespace
 
-Holds::Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, const LockRows& rows)
-    : ledger_(ledger), tree_(tree), waits_(waits), warnings_(options, ledger, rows) {
+Holds::Holds(const Options& options, Ledger& ledger, Shares& shares, LockTree& tree, Waits& waits,
+             const LockRows& rows)
+    : ledger_(ledger), tree_(tree), waits_(waits), warnings_(options, ledger, rows), load_(shares) {
   for (const auto& [key, ending] : rows.endings) {
     Holder& holder = *(ended_[key] = std::make_unique<Holder>());
     holder.key = key;
@@ -94,7 +95,7 @@ Stake& Holds::insert(Holder& holder, LockMode mode, LockNode& node, const HoldRo
   holder.holds.push_back(hold);
   if (!is_held_for_life(node)) by_age_.push_back(hold);
   holder.load += load;
-  if (!holder.ending) load_ += load;
+  if (!holder.ending) load_.add(holder.key.session, load);
   return hold;
 }
 
@@ -103,7 +104,7 @@ void Holds::unlock(Stake& hold, const std::string& name) {
   if (--hold.count > 0) return save(hold, name);
   if (hold.clears_warning) warnings_.clear(name, warnings_.next_sequence(), expired_holders_ > 0);
   const Holder& holder = *hold.holder;
-  load_ -= remove(hold, name);
+  load_.remove(holder.key.session, remove(hold, name));
   LARCH_CHECK(!holder.holds.empty() || holder.wait == nullptr);  // Or the wait would outlive its holder.
   if (holder.holds.empty()) live_.erase(SessionId{holder.key.session});
 }
@@ -139,7 +140,7 @@ void Holds::end_all(SessionId session, Freeing why, size_t& work) {
   Holder& holder = *found.mapped();
   LARCH_CHECK(holder.wait == nullptr);
   holder.ending = {why, warnings_.next_sequence()};
-  load_ -= holder.load;
+  load_.remove(session, holder.load);
   for (const Stake* obstacle : std::exchange(holder.obstacles, {})) waits_.wake_at(*obstacle->node);
   if (holder.load.work() <= work) {
     work -= holder.load.work();
@@ -241,7 +242,7 @@ void Holds::check_invariants() const {
   }
   size_t ended = 0;
   for (const auto& [key, holder] : ended_) ended += holder->load.names;
-  LARCH_CHECK(load == load_ && ended == ended_count_);
+  LARCH_CHECK(load == load_.sum() && ended == ended_count_);
 }
 
 }  // namespace larch::state

@@ -18,7 +18,8 @@ class Holds {
  public:
   using ByAge = Chain<Stake, &Stake::in_table>;
 
-  Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, const LockRows& rows);
+  Holds(const Options& options, Ledger& ledger, Shares& shares, LockTree& tree, Waits& waits,
+        const LockRows& rows);
 
   // Adds one to a count. `grant` has the rest of a new hold's row.
   void add(SessionId session, LockMode mode, const std::string& name, const HoldRow& grant);
@@ -33,7 +34,7 @@ class Holds {
   Stake* find(SessionId session, LockMode mode, const std::string& name) const;
   // Whether a grant must say that an earlier holder expired.
   bool warns(LockMode mode, const std::string& name) const;
-  const LockLoad& load() const { return load_; }
+  const LockLoad& load() const { return load_.sum(); }
   size_t ended_count() const { return ended_count_; }
   const ByAge& by_age() const { return by_age_; }  // With ended ones, but no job numbers.
   void check_invariants() const;
@@ -53,7 +54,7 @@ class Holds {
   absl::btree_map<HolderKey, std::unique_ptr<Holder>> ended_;
   size_t expired_holders_ = 0;  // Of those.
   size_t ended_count_ = 0;      // Their holds.
-  LockLoad load_;               // Of the live ones. A holder's locks count each of their ancestors once.
+  ChargedLoad load_;            // Of the live ones. A holder's locks count each of their ancestors once.
   ByAge by_age_;
 };
 

@@ -52,12 +52,14 @@ void check_nodes_below(const LockNode& node) {
 
 }  // namespace
 
-LockTable::LockTable(const Options& options, Ledger& ledger, LockRows rows)
+LockTable::LockTable(const Options& options, Ledger& ledger, Shares& shares, LockRows rows)
     : options_(options),
       ledger_(ledger),
+      shares_(shares),
       counters_(rows.counters),
       saved_counters_(rows.counters),
-      holds_(options, ledger, tree_, waits_, rows) {
+      waits_(ledger, shares, tree_),
+      holds_(options, ledger, shares, tree_, waits_, rows) {
   waits_.load(std::move(rows.waits), [this](SessionId session) { return holds_.of(session); });
   begin_entry({});
 }
@@ -71,8 +73,9 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   const std::optional<uint32_t> position = waits_.first_held_up({request.mode, holder}, request.names);
   if (!position) return grant(session, request.mode, request.names, now, limits == Limits::usual);
   if (request.timeout == 0ms) return timed_out();
-  if (waits_.names_in_long_lists() + Waits::names_beyond_short_list(request.names.size()) >
-      options_.max_names_in_long_waits) {
+  if (const size_t more = Waits::names_beyond_short_list(request.names.size());
+      more > 0 && !shares_.has_room(shares_.certificate_of(session), Stock::long_wait_names, more,
+                                    options_.max_names_in_long_waits)) {
     return over_limit("too many calls with over {} names are waiting", Waits::kShortList);
   }
 
@@ -313,13 +316,15 @@ std::optional<Result> LockTable::exceeded_limit(SessionId session, const Lock& r
   if (job_locks > 0 && ledger_.format() >= kFormat7 &&
       job_locks + job_locks_of(holds_.of(session)) > kMostJobLocks)
     return over_limit("a session holds at most {} locks of job numbers", kMostJobLocks);
-  load += holds_.load();
-  load += waits_.load();
-  if (load.names > most(options_.max_locks))
+  const auto has_room = [&, certificate = shares_.certificate_of(session)](Stock stock, size_t more,
+                                                                           size_t limit) {
+    return shares_.has_room(certificate, stock, more, most(limit));
+  };
+  if (!has_room(Stock::lock_names, load.names, options_.max_locks))
     return over_limit("the lock table is full at {} locks", options_.max_locks);
-  if (load.bytes > most(options_.max_lock_name_bytes))
+  if (!has_room(Stock::lock_bytes, load.bytes, options_.max_lock_name_bytes))
     return over_limit("the lock table is full at {} bytes of names", options_.max_lock_name_bytes);
-  if (load.nodes > most(options_.max_lock_nodes))
+  if (!has_room(Stock::lock_nodes, load.nodes, options_.max_lock_nodes))
     return over_limit("the lock table is full at {} names and ancestors of names", options_.max_lock_nodes);
   return std::nullopt;
 }

@@ -18,7 +18,7 @@ inline constexpr size_t kMostHoldsWithHeirs = 16;
 // longer search is left to the Referee, whose rulings come through the log.
 class LockTable final : public Locks {
  public:
-  LockTable(const Options& options, Ledger& ledger, LockRows rows);
+  LockTable(const Options& options, Ledger& ledger, Shares& shares, LockRows rows);
 
   std::optional<Result> lock(SessionId session, Lock request, ClusterTime now, Limits limits) override;
   void unlock(SessionId session, const Unlock& request) override;
@@ -75,10 +75,11 @@ class LockTable final : public Locks {
 
   const Options& options_;
   Ledger& ledger_;
+  const Shares& shares_;
   LockCounters counters_;
   LockCounters saved_counters_;
   LockTree tree_;
-  Waits waits_{ledger_, tree_};
+  Waits waits_;
   Holds holds_;
   size_t freeing_left_ = 0;  // The work that this entry may still do.
   size_t work_left_for_waits_ = 0;

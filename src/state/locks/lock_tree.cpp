@@ -25,6 +25,20 @@ LockLoad& LockLoad::operator-=(const LockLoad& less) {
   return *this = {names - less.names, bytes - less.bytes, nodes - less.nodes};
 }
 
+void ChargedLoad::add(SessionId session, const LockLoad& load) {
+  sum_ += load;
+  shares_.take(session, Stock::lock_names, load.names);
+  shares_.take(session, Stock::lock_bytes, load.bytes);
+  shares_.take(session, Stock::lock_nodes, load.nodes);
+}
+
+void ChargedLoad::remove(SessionId session, const LockLoad& load) {
+  sum_ -= load;
+  shares_.give_back(session, Stock::lock_names, load.names);
+  shares_.give_back(session, Stock::lock_bytes, load.bytes);
+  shares_.give_back(session, Stock::lock_nodes, load.nodes);
+}
+
 size_t LockLoad::work() const {
   constexpr size_t kBytesPerUnit = 64;
   return names + nodes + bytes / kBytesPerUnit;

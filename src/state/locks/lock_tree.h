@@ -15,6 +15,7 @@
 #include "state/locks/chain.h"
 #include "state/locks/lock_rows.h"
 #include "state/locks/patience.h"
+#include "state/sessions/shares.h"
 
 // The tree of names that are held or awaited, with their ancestors. Each node lists who holds it, who holds
 // something below it, and likewise who waits. So every question about a name is answered on the way from it
@@ -48,6 +49,19 @@ struct LockLoad {
   size_t names = 0;
   size_t bytes = 0;
   size_t nodes = 0;  // The names and their ancestors.
+};
+
+// A sum of loads, each of which also counts in its session's share.
+class ChargedLoad {
+ public:
+  explicit ChargedLoad(Shares& shares) : shares_(shares) {}
+  void add(SessionId session, const LockLoad& load);
+  void remove(SessionId session, const LockLoad& load);
+  const LockLoad& sum() const { return sum_; }
+
+ private:
+  Shares& shares_;
+  LockLoad sum_;
 };
 
 // One holder's lock on a node, or all its locks of one mode below that node, which `count` then counts.

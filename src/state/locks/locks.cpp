@@ -6,12 +6,13 @@
 
 namespace larch::state {
 
-std::unique_ptr<Locks> Locks::load(const Options& options, Ledger& ledger, const Rows& rows) {
+std::unique_ptr<Locks> Locks::load(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows) {
   if (ledger.format() < kFormat6) return std::make_unique<old::LockTable>(options, ledger, rows);
-  return std::make_unique<LockTable>(options, ledger, LockRows::read(rows));
+  return std::make_unique<LockTable>(options, ledger, shares, LockRows::read(rows));
 }
 
-void Locks::raise_format(std::unique_ptr<Locks>& locks, const Options& options, Ledger& ledger, uint32_t to) {
+void Locks::raise_format(std::unique_ptr<Locks>& locks, const Options& options, Ledger& ledger,
+                         Shares& shares, uint32_t to) {
   const uint32_t from = ledger.format();
   ledger.raise_format(to);
   auto* old = dynamic_cast<old::LockTable*>(locks.get());
@@ -21,7 +22,7 @@ void Locks::raise_format(std::unique_ptr<Locks>& locks, const Options& options, 
   LockRows rows = old->hand_over();
   locks.reset();
   rows.write_the_rest(ledger);
-  locks = std::make_unique<LockTable>(options, ledger, std::move(rows));
+  locks = std::make_unique<LockTable>(options, ledger, shares, std::move(rows));
 }
 
 Result Locks::timed_out() {

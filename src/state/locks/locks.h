@@ -6,6 +6,7 @@
 
 #include "state/ledger.h"
 #include "state/locks/lock_rows.h"
+#include "state/sessions/shares.h"
 
 namespace larch::state {
 
@@ -33,10 +34,11 @@ struct LockCounts {
 // What log entries do to locks. LockTable has today's rules, and state/frozen/locks those of formats 1 to 5.
 class Locks {
  public:
-  static std::unique_ptr<Locks> load(const Options& options, Ledger& ledger, const Rows& rows);
+  static std::unique_ptr<Locks> load(const Options& options, Ledger& ledger, Shares& shares,
+                                     const Rows& rows);
   // Raises the ledger's format, and replaces the rules if that format has others.
   static void raise_format(std::unique_ptr<Locks>& locks, const Options& options, Ledger& ledger,
-                           uint32_t to);
+                           Shares& shares, uint32_t to);
   static Result timed_out();
   virtual ~Locks() = default;
 

@@ -92,9 +92,9 @@ Wait& Waits::insert(WaitRow row, Holder* holder) {
       ++at->queue->wanted_here_or_below;
     }
     node.queue->wanted.push_back(wait.wanted.emplace_back(Spot{&wait, &node}));
-    load_ += LockLoad::of(name.bytes);
+    load_.add(wait.id.session, LockLoad::of(name.bytes));
   }
-  names_in_long_lists_ += names_beyond_short_list(wait.names.size());
+  shares_.take(wait.id.session, Stock::long_wait_names, names_beyond_short_list(wait.names.size()));
   by_arrival_.push_back(wait);
   time(wait);
   if (wait.insists_after) insisting_.push_back(&wait);
@@ -106,9 +106,8 @@ void Waits::remove(Wait& wait) {
   if (wait.insists_after) stop_insisting(wait);
   stop_timing(wait);
   by_arrival_.erase(wait);
-  LARCH_CHECK(names_in_long_lists_ >= names_beyond_short_list(wait.names.size()));
-  names_in_long_lists_ -= names_beyond_short_list(wait.names.size());
-  for (const Key& name : wait.names) load_ -= LockLoad::of(name.bytes);
+  shares_.give_back(wait.id.session, Stock::long_wait_names, names_beyond_short_list(wait.names.size()));
+  for (const Key& name : wait.names) load_.remove(wait.id.session, LockLoad::of(name.bytes));
   for (Spot& spot : wait.wanted) {
     spot.node->queue->wanted.erase(spot);
     for (LockNode* at = spot.node; !at->is_root(); at = at->parent) {
@@ -349,7 +348,7 @@ void Waits::check_invariants() const {
                 (any_ready() && woken_.begin()->first <= std::pair(wait.is_list(), wait.ticket)));
     if (wait.deadline && !wait.is_doubted) ++deadlines;
   }
-  LARCH_CHECK(load == load_ && deadlines == deadlines_.size());
+  LARCH_CHECK(load == load_.sum() && deadlines == deadlines_.size());
 }
 
 }  // namespace larch::state

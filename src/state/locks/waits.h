@@ -30,7 +30,7 @@ class Waits {
   using ByArrival = Chain<Wait, &Wait::by_arrival>;
   using Suspects = Chain<Wait, &Wait::among_suspects>;
 
-  Waits(Ledger& ledger, LockTree& tree) : ledger_(ledger), tree_(tree) {}
+  Waits(Ledger& ledger, Shares& shares, LockTree& tree) : ledger_(ledger), shares_(shares), tree_(tree) {}
 
   // `holder_of` gives each its session's locks.
   void load(std::vector<WaitRow> rows, absl::FunctionRef<Holder*(SessionId)> holder_of);
@@ -60,8 +60,7 @@ class Waits {
   Wait* find(SessionId session) const;
   Wait* find(WaitId id) const;
   size_t size() const { return all_.size(); }
-  const LockLoad& load() const { return load_; }
-  size_t names_in_long_lists() const { return names_in_long_lists_; }
+  const LockLoad& load() const { return load_.sum(); }
   static size_t names_beyond_short_list(size_t names) { return std::max(names, kShortList) - kShortList; }
   const ByArrival& by_arrival() const { return by_arrival_; }
   const std::vector<Wait*>& insisting() const { return insisting_; }
@@ -92,6 +91,7 @@ class Waits {
   }
 
   Ledger& ledger_;
+  Shares& shares_;
   LockTree& tree_;
   absl::node_hash_map<SessionId, Wait> all_;
   ByArrival by_arrival_;
@@ -101,8 +101,7 @@ class Waits {
   absl::btree_map<std::pair<bool, Ticket>, Wait*> woken_;
   std::vector<Wait*> insisting_;        // They are kept few.
   absl::flat_hash_set<Wait*> stopped_;  // Parked behind those.
-  LockLoad load_;
-  size_t names_in_long_lists_ = 0;
+  ChargedLoad load_{shares_};
   uint64_t looks_ = 0;
 };
 

@@ -40,8 +40,11 @@ OpenSession Session::summary() const {
           progress.used};
 }
 
-SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
-    : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
+SessionTable::SessionTable(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows)
+    : options_(options),
+      ledger_(ledger),
+      shares_(shares),
+      counters_(rows.only<Counters>(Table::session_counters)) {
   rows.for_each<Index, LastCalls>(
       Table::last_calls, [this](Index entry, const LastCalls& /*calls*/) { last_calls_.insert(entry); });
   for (const Table table : {Table::plain_identities, Table::identities}) {
@@ -57,6 +60,7 @@ SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& r
                                                 } else {
                                                   session.lease = leases_.insert(leases_.end(), &session);
                                                   live_[id] = &session;
+                                                  shares_.take(id, Stock::sessions, 1);
                                                 }
                                               });
   leases_.sort(by_deadline);
@@ -136,6 +140,7 @@ Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   session.progress.wants_reprieves = {open.wants_reprieves.value && ledger_.format() >= kFormat8};
   session.lease = leases_.insert(leases_.end(), &session);
   live_[session.id] = &session;
+  shares_.take(session.id, Stock::sessions, 1);
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
   ledger_.insert(table, session.id, row);
   ledger_.insert(Table::progress, session.id, session.progress);
@@ -195,6 +200,7 @@ void SessionTable::end(Session& session, Phase how, ClusterTime now) {
   LARCH_CHECK(how == Phase::expired || how == Phase::closed);
   leases_.erase(session.lease);
   live_.erase(session.id);
+  shares_.give_back(session.id, Stock::sessions, 1);
   Session::Progress& progress = change(session);
   progress.phase = how;
   progress.deadline = now + (how == Phase::expired ? options_.keep_expired : options_.keep_closed);
@@ -333,6 +339,7 @@ Session& SessionTable::add(SessionId id, Session::Identity identity, Table table
   session.secret = SecretCheck(identity.digest);
   session.identity_table = table;
   session.identity = std::move(identity);
+  shares_.on_open(id, session.identity.owner.certificate.value);
   by_nonce_and_secret_[{session.identity.nonce, session.identity.digest}] = &session;
   return session;
 }
@@ -354,6 +361,7 @@ void SessionTable::forget(Session& session) {
   by_nonce_and_secret_.erase({session.identity.nonce, session.identity.digest});
   if (session.progress_changed)
     changed_.erase(std::find(changed_.rbegin(), changed_.rend(), &session).base() - 1);
+  shares_.forget(id);
   sessions_.erase(id);
 }
 

@@ -16,6 +16,7 @@
 #include "state/entry.h"
 #include "state/ledger.h"
 #include "state/machine.h"
+#include "state/sessions/shares.h"
 
 namespace larch::state {
 
@@ -79,7 +80,7 @@ uint64_t digest_in(Table table, const Session::Identity& row);
 // Sessions, their leases and their stored replies.
 class SessionTable {
  public:
-  SessionTable(const Options& options, Ledger& ledger, const Rows& rows);
+  SessionTable(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows);
 
   // Only saves time: the sessions that the entry names come into the processor's cache together.
   void expect(const Entry& entry) const;
@@ -155,6 +156,7 @@ class SessionTable {
 
   const Options& options_;
   Ledger& ledger_;
+  Shares& shares_;
   Counters counters_;
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Session*> by_nonce_and_secret_;

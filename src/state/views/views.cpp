@@ -15,15 +15,18 @@ int rank_of(size_t copied_bytes) { return -static_cast<int>(std::bit_width(copie
 
 }  // namespace
 
-Views::Views(const Options& options, Ledger& ledger, const Rows& rows, const feed::Position& position)
+Views::Views(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows,
+             const feed::Position& position)
     : options_(options),
       ledger_(ledger),
+      shares_(shares),
       position_(position),
       last_id_(rows.only<ViewId>(Table::view_counter)) {
   rows.for_each<ViewId, View>(Table::views, [this](ViewId id, View view) {
     views_[id] = view;
     by_age_.emplace(view.renewed, id);
     by_session_.emplace(view.session, id);
+    shares_.take(view.session, Stock::views, 1);
   });
 }
 
@@ -33,12 +36,13 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
       std::distance(by_session_.lower_bound({session, {}}), by_session_.lower_bound({session + 1, {}}));
   const bool may_wait = ledger_.format() >= kFormat4;
   const size_t most = may_wait ? 2 * options_.max_views : options_.max_views_before_format_4;
+  const bool has_little = shares_.may_use_reserve(shares_.certificate_of(session), Stock::views, 1, most);
   // One that holds a view must not wait for another, or all of them might.
-  if (may_wait && own == 0 && views_.size() >= options_.max_views) {
+  if (may_wait && own == 0 && views_.size() >= options_.max_views && !has_little) {
     return Result::failure(Status::retry, "too many views are open");
   }
   const size_t most_own = (ledger_.format() >= kFormat7 ? 2 : 1) * options_.max_session_views;
-  if (static_cast<size_t>(own) >= most_own || views_.size() >= most) {
+  if (static_cast<size_t>(own) >= most_own || (views_.size() >= most && !has_little)) {
     return Result::failure(
         Status::limit, fmt::format("at most {} views may be open, and {} in one session", most, most_own));
   }
@@ -47,6 +51,7 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   views_[id] = {session, now};
   by_age_.emplace(now, id);
   by_session_.emplace(session, id);
+  shares_.take(session, Stock::views, 1);
   ledger_.put(Table::view_counter, OnlyRow{}, id);
   ledger_.insert(Table::views, id, views_[id]);
 
@@ -76,6 +81,7 @@ void Views::close(SessionId session, ViewId view) {
   if (by_session_.erase({session, view}) == 0) return;
   by_age_.erase({views_.at(view).renewed, view});
   views_.erase(view);
+  shares_.give_back(session, Stock::views, 1);
   ledger_.erase(Table::views, view);
   LARCH_CHECK(views_.size() == by_age_.size() && views_.size() == by_session_.size());
   drop_contents({session, view});

@@ -9,6 +9,7 @@
 #include "base/threads/mutex.h"
 #include "feed/position.h"
 #include "state/ledger.h"
+#include "state/sessions/shares.h"
 #include "state/views/view_contents.h"
 
 namespace larch::state {
@@ -17,7 +18,8 @@ namespace larch::state {
 // so a replica that restarts loses it.
 class Views {
  public:
-  Views(const Options& options, Ledger& ledger, const Rows& rows, const feed::Position& position);
+  Views(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows,
+        const feed::Position& position);
 
   // The view shows the store with `pending` and then `merges` laid over it. It keeps a copy of `pending`,
   // and while such copies pass the store's room for them, this replica loses the oldest of the largest.
@@ -44,6 +46,7 @@ class Views {
 
   const Options& options_;
   Ledger& ledger_;
+  Shares& shares_;
   const feed::Position& position_;  // Of the input that is being applied.
   ViewId last_id_;
   std::map<ViewId, View> views_;

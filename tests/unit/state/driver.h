@@ -92,10 +92,10 @@ class Driver {
     return std::get<Answer>(apply({{kAttachment, std::move(message)}}).outgoing.at(0).message);
   }
 
-  Client open() {
+  Client open(wire::CertificateHash certificate = 0) {
     const uint64_t secret = ++secrets_;
-    return {
-        {ask<wire::Opened>(wire::Open{{}, secret, secret, {"ward", 1, "nurse", "chart"}}).session, secret}};
+    const wire::Owner owner{"ward", 1, "nurse", "chart", {}, {}, {certificate}};
+    return {{ask<wire::Opened>(wire::Open{{}, secret, secret, owner}).session, secret}};
   }
   // None while it waits.
   std::optional<Result> send(Client& client, Command command) {

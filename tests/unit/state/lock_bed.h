@@ -22,7 +22,7 @@ class LockBed {
     const Rows rows(store);
     table_.reset();
     ledger_.emplace(options, rows).raise_format(kNewestFormat);
-    table_.emplace(options, *ledger_, LockRows::read(rows));
+    table_.emplace(options, *ledger_, shares_.emplace(*ledger_), LockRows::read(rows));
   }
   std::optional<Result> lock(SessionId session, const Lock& request) {
     return table_->lock(session, request, now, Limits::usual);
@@ -47,6 +47,7 @@ class LockBed {
 
  private:
   std::optional<Ledger> ledger_;
+  std::optional<Shares> shares_;
   std::optional<LockTable> table_;
 };
 
