@@ -90,6 +90,7 @@ enum class Bug {
   vouch_without_site_lease,
   trust_a_forgetful_site,
   trust_a_forgetful_tiebreaker,
+  obey_the_tiebreaker,
   drop_grantors_unheard,
   keep_uncommitted_in_epoch,
   replay_into_epoch,

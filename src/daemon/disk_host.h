@@ -14,6 +14,7 @@
 #include "daemon/commit_size.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
+#include "net/tls/seal.h"
 #include "recovery/copy/fetch.h"
 #include "recovery/copy/file_service.h"
 #include "server/core.h"
@@ -61,6 +62,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
   }
   uint32_t folder_format() const override { return folder_.format(); }
   uint64_t draw_secret() override { return random_number(); }
+  std::string seal(std::string_view bytes) override { return net::seal(*tls_, bytes); }
+  std::string sealer_of(std::string_view bytes, std::string_view seal) override {
+    return net::sealer_of(*tls_, bytes, seal);
+  }
   void stop(const std::string& why) override;
   void give_up(const consensus::Parting& parting) override;
   bool has_listed(Term promotion) const override {

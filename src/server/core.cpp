@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "server/rights/peer_roles.h"
 #include "wire/unpack_ahead.h"
 
 namespace larch::server {
@@ -31,7 +32,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       transport_(transport, options.packet_budget),
       host_(host),
       options_(options),
-      peers_(transport_, raft, options_),
+      peers_(transport_, raft, options_, [&host](std::string_view bytes) { return host.seal(bytes); }),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
       writes_(options.write_window, resumed.place),
       relay_(transport_, options_),
@@ -151,18 +152,21 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
                         std::get<wire::Usage>(message));
-  } else if (peer == wire::Role::agent && is_one_of<wire::Promoted>(message)) {
-    // An agent of release 0.9.0 passes these on.
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
-  } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
-             !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
-    turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
+  } else if (const auto role = gatekeeper_.role_of(gatekeeper_.server_of(connection));
+             peer == wire::Role::server && !may_send(role, message)) {
+    const std::string why = gatekeeper_.certificate_of(connection) +
+                            (role ? " has a role that does not permit that" : " is not a member");
+    if (role && call != nullptr)
+      return transport_.send(connection, wire::AdminReply{call->tag, Status::denied, why});
+    turn_away(now, connection, why);
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::PeerHello, wire::Unreachable,
                        wire::WantHorizon, wire::Horizon, wire::LeaseHolders>(message)) {
     from_server(now, connection, std::move(message));
-  } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
+  } else if (call != nullptr &&
+             (peer == wire::Role::server || (peer == wire::Role::admin && call->verb != "record"))) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
     follow_raft(now);
   } else {
@@ -216,11 +220,11 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
     return;
   }
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
-  if (frame.is_detour && !raft_.membership().is_arbiter(sender)) return;
+  if (frame.is_detour && !(raft_.membership().is_arbiter(sender) && gatekeeper_.is_sealed_by(from, frame)))
+    return;
   if (from != sender && !frame.is_detour) return turn_away(now, connection, kImpostor);
-  const bool is_heard =
-      (!raft_.leader() && peers_.is_followed_by_a_member(from)) || gatekeeper_.hears_raft_from(now, from);
-  if (!is_heard || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
+  if (!gatekeeper_.hears_raft_from(now, message) || !gatekeeper_.shares_origin(now, from, frame.origin))
+    return;
   if (!peers_.leads_to(connection, sender)) return raft_.on_unproven(message);
   peers_.heard_from(now, from, frame);
   if (!upgrades_.admits(now, frame, message)) return;

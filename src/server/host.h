@@ -62,6 +62,9 @@ class Host {
   virtual uint32_t folder_format() const = 0;
   // Unguessable.
   virtual uint64_t draw_secret() = 0;
+  // As in net/tls/seal.h. Both answer at once.
+  virtual std::string seal(std::string_view bytes) = 0;
+  virtual std::string sealer_of(std::string_view bytes, std::string_view seal) = 0;
   // Ends the process, and leaves its disk as it is.
   virtual void stop(const std::string& why) = 0;
   // Ends the process as a crash would, and starts it again, fenced, without what that promotion has lost.

@@ -25,6 +25,13 @@ ServerId server_named(std::string_view certificate) {
   return parsed.ptr == certificate.end() ? id : ServerId{};
 }
 
+// Fields are named, since a tiebreaker of the release before drops those that it doesn't know.
+std::string sealed_part_of(const wire::RaftFrame& frame) {
+  return fmt::format("detour {} {} {} {} {} {} {} {}", frame.origin, frame.clock.has_value(), frame.format,
+                     frame.newest_format, frame.folder_format, frame.is_in_a_swap, frame.holders,
+                     frame.message);
+}
+
 std::optional<std::string> Peers::on_open(wire::ConnectionId connection) {
   for (auto& [id, peer] : peers_) {
     if (peer.dialled != connection) continue;
@@ -112,7 +119,7 @@ bool Peers::leads_to(wire::ConnectionId connection, ServerId id) const {
 
 bool Peers::is_followed_by_a_member(ServerId id) const {
   return std::ranges::any_of(peers_, [&](const auto& peer) {
-    return peer.second.leader == id && raft_.membership().find(peer.first) != nullptr;
+    return peer.second.leader == id && peer.first != id && raft_.membership().find(peer.first) != nullptr;
   });
 }
 
@@ -233,6 +240,7 @@ void Peers::send_by_detour(Instant now, ServerId to, const wire::RaftFrame& dire
   frame.clock.reset();
   frame.is_detour = true;
   frame.is_in_a_swap = is_in_a_swap;
+  frame.seal = seal_(sealed_part_of(frame));
   send(tiebreaker, frame);
 }
 
@@ -252,7 +260,7 @@ Instant Peers::poll(Instant now) {
   for (const consensus::Member& member : membership.members) {
     if (member.id != raft_.self()) peers_.try_emplace(member.id);
   }
-  if (membership.promotion && raft_.leader() && std::exchange(leader_, raft_.leader()) != raft_.leader()) {
+  if (raft_.leader() && std::exchange(leader_, raft_.leader()) != raft_.leader()) {
     for (const auto& [id, peer] : peers_) greet_everywhere(peer);
   }
   Instant wake = kNever;

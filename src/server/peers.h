@@ -12,12 +12,16 @@ namespace larch::server {
 // The connections that carry Raft's messages. Each server dials every other. Both prefer the connection that
 // the lower id dialled, so that replies carry TCP's acknowledgements.
 //
+// What the seal of a detour covers.
+std::string sealed_part_of(const wire::RaftFrame& frame);
+
 // Only the process at a member's own address counts as that member, since a copy of it has the same id and
 // certificate. So a connection that we accept is used only once the process that we dialled calls it its own.
 class Peers {
  public:
-  Peers(wire::Outbox& transport, consensus::Raft& raft, const Options& options)
-      : transport_(transport), raft_(raft), options_(options) {}
+  using Sealer = std::function<std::string(std::string_view)>;
+  Peers(wire::Outbox& transport, consensus::Raft& raft, const Options& options, Sealer seal)
+      : transport_(transport), raft_(raft), options_(options), seal_(std::move(seal)) {}
 
   // If we dialled it and another server has answered, says so. It must then be closed.
   std::optional<std::string> on_open(wire::ConnectionId connection);
@@ -40,7 +44,7 @@ class Peers {
             std::optional<wire::ClockReading> clock);
   bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
-  // After a promotion, this server's log may know neither the leader nor any password that the leader has.
+  // This server's log may not know the leader or its role, nor after a promotion any password that it has.
   bool is_followed_by_a_member(ServerId id) const;
 
  private:
@@ -85,6 +89,7 @@ class Peers {
   wire::Outbox& transport_;
   consensus::Raft& raft_;
   const Options& options_;
+  const Sealer seal_;
   std::map<ServerId, Peer> peers_;
   std::vector<std::string> revoked_;
   wire::RightsInForce rights_;

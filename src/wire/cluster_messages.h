@@ -175,7 +175,7 @@ struct PeerHello {
   std::vector<std::string> revoked;  // Every revoked certificate that the sender knows of.
   std::vector<uint64_t> passwords;   // Those in the sender's log, if that has the receiver as a member.
   RightsInForce rights;              // The latest that it has heard.
-  ServerId leader;                   // The last that it has followed, if its log has a promotion.
+  ServerId leader;                   // The last that it has followed.
   std::string dismissal;             // Raft's, encoded, if the receiver is no member.
   bool is_stopping = false;          // On purpose.
   LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal, is_stopping)
@@ -200,14 +200,15 @@ struct RaftFrame {
   uint32_t format = 0;         // Of the sender's log.
   uint32_t newest_format = 0;  // That the sender could use.
   uint32_t folder_format = 0;  // No release before this format will open the sender's data folder.
-  bool unused = false;         // Release 0.9.0 may set these two.
+  bool unused = false;
   bool also_unused = false;
   bool is_detour = false;     // It goes by way of the tiebreaker.
   bool is_in_a_swap = false;  // By the sender's log. So it wants the answer to come that way too.
   uint64_t holders = 0;       // From a leader: the version of its LeaseHolders.
+  std::string seal;           // On a detour, the sender's, so that the tiebreaker can't speak for it.
   LARCH_FIELDS(message, in_log_order, origin, clock)
   LARCH_ADDED_FIELDS(format, newest_format, folder_format, unused, also_unused, is_detour, is_in_a_swap,
-                     holders)
+                     holders, seal)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

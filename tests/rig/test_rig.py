@@ -78,6 +78,7 @@ LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_within_
                           "trust_a_forgetful_site", "trust_a_forgetful_tiebreaker", "drop_grantors_unheard",
                           "part_without_deposits"]
 LEFT_TO_THE_SIMULATOR += ["keep_uncommitted_in_epoch", "replay_into_epoch", "cut_without_listing"]
+LEFT_TO_THE_SIMULATOR += ["obey_the_tiebreaker"]  # It needs a forged message.
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_unlogged",
                           "commit_past_holder"]

@@ -97,6 +97,14 @@ void Network::close(wire::ConnectionId connection) {
   if (!std::exchange(closing.told_peer, true)) emit(connection, Kind::fin);
 }
 
+std::vector<wire::ConnectionId> Network::connections_of(const Process& process) const {
+  std::vector<wire::ConnectionId> found;
+  for (wire::ConnectionId id{1}; id.value <= ends_.size(); ++id) {
+    if (end(id).owner == &process && end(id).state == State::open) found.push_back(id);
+  }
+  return found;
+}
+
 void Network::drop_connections(const Process& process, bool silently) {
   for (wire::ConnectionId id{1}; id.value <= ends_.size(); ++id) {
     End& dropped = end(id);

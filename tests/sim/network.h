@@ -56,6 +56,7 @@ class Network {
   const wire::Peer* peer(wire::ConnectionId connection) const;
   Instant last_progress(wire::ConnectionId connection) const;
   void close(wire::ConnectionId connection);
+  std::vector<wire::ConnectionId> connections_of(const Process& process) const;  // The open ones.
   // The process has died. With its machine, it can't tell its peers.
   void drop_connections(const Process& process, bool silently);
 

@@ -129,6 +129,7 @@ STORIES = {
     "serve_without_site_lease": ("AMainSiteThatIsOnlyCutOffNeverServes", "two sites serve"),
     "vouch_without_site_lease": ("OneThatReturnsWithAnOldOrEmptyDisk", "two sites serve"),
     "trust_a_forgetful_site": ("NorDoesAnHeirThatReturnsWithOne", "two sites serve"),
+    "obey_the_tiebreaker": ("ItsKeyLeadsNobody", "the tiebreaker was obeyed"),
     "trust_a_forgetful_tiebreaker": ("OneThatReturnsWithAnOldOrEmptyDisk", "two sites serve"),
     "drop_grantors_unheard": ("AStandbyThatIsRemovedWithinTheLastLease", "two sites serve"),
     "keep_uncommitted_in_epoch": ("CallsThatTwoLeadersEndedDifferentlyAreListed/",

@@ -38,6 +38,16 @@ Owned<EVP_PKEY> read_key(const std::string& file) {
   return read_object(file, PEM_read_bio_PrivateKey, "private key");
 }
 
+int flaw_of(X509& certificate, X509_STORE& authorities) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  require(check && X509_STORE_CTX_init(check.get(), &authorities, &certificate, nullptr) == 1,
+          "can't check a certificate");
+  if (X509_verify_cert(check.get()) == 1) return X509_V_OK;
+  ERR_clear_error();
+  return X509_STORE_CTX_get_error(check.get());
+}
+
 std::chrono::system_clock::time_point expiry_of(const X509& certificate) {
   std::tm end{};
   require(ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &end) == 1, "a certificate has no end date");

@@ -35,6 +35,8 @@ void require(bool succeeded, const std::string& what);
 Owned<X509> read_certificate(const std::string& file);
 Owned<EVP_PKEY> read_key(const std::string& file);
 
+// Why a peer that trusts these authorities would refuse it, or X509_V_OK.
+int flaw_of(X509& certificate, X509_STORE& authorities);
 std::chrono::system_clock::time_point expiry_of(const X509& certificate);
 std::string subject_field(const X509& certificate, int field);
 

@@ -47,14 +47,10 @@ struct NotYetValid : std::runtime_error {
 // Open connections would hide a certificate that nobody accepts, until the next restart or failover.
 void check_as_peer(const TlsFiles& files, X509& authority, X509& certificate) {
   const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(), X509_STORE_free);
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
-                                                                              X509_STORE_CTX_free);
-  require(store && check && X509_STORE_add_cert(store.get(), &authority) == 1 &&
-              X509_STORE_CTX_init(check.get(), store.get(), &certificate, nullptr) == 1,
+  require(store && X509_STORE_add_cert(store.get(), &authority) == 1,
           "can't check " + files.identity.string());
-  if (X509_verify_cert(check.get()) == 1) return;
-  ERR_clear_error();
-  const int cause = X509_STORE_CTX_get_error(check.get());
+  const int cause = openssl::flaw_of(certificate, *store);
+  if (cause == X509_V_OK) return;
   const std::string words = fmt::format("{} or its authority would be refused: {}", files.identity.string(),
                                         X509_verify_cert_error_string(cause));
   if (cause == X509_V_ERR_CERT_NOT_YET_VALID) throw NotYetValid(words);

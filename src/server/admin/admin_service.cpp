@@ -8,6 +8,7 @@
 #include "server/admin/promotion.h"
 #include "server/catch_up.h"
 #include "server/rights/duties.h"
+#include "server/rights/peer_roles.h"
 
 namespace larch::server {
 namespace {
@@ -84,13 +85,6 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
 }
 
 }  // namespace
-
-bool AdminService::permits(wire::Role role, const std::string& verb) {
-  if (verb == "record") return role == wire::Role::server;
-  return role == wire::Role::admin ||
-         (role == wire::Role::server &&
-          (verb == "status" || verb == "log_read" || verb.starts_with("files_")));
-}
 
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
                            LeaderTerm* leader) {
@@ -183,7 +177,13 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
 std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::ConnectionId connection,
                                                          const wire::AdminCall& call, LeaderTerm& leader) {
   if (call.verb == "record") {
-    leader.order(now, {{}, state::Note{codec::decode<state::Act>(call.arguments)}});
+    const auto act = codec::decode<state::Act>(call.arguments);
+    if (has_a_say(gatekeeper_.role_of(gatekeeper_.server_of(connection)))) {
+      leader.order(now, {{}, state::Note{act}});
+    } else {
+      scribe_.record(now, {connection}, state::Act::Kind::refusal, act.what + ", to " + act.certificate,
+                     &leader);
+    }
     return kDone;
   }
   const auto arguments = nlohmann::json::parse(call.arguments);

@@ -28,7 +28,6 @@ class AdminService {
         upgrades_(upgrades),
         health_(std::move(health)) {}
 
-  static bool permits(wire::Role role, const std::string& verb);
   // `leader` is null unless this server leads.
   void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, LeaderTerm* leader);
   Instant poll(Instant now, LeaderTerm* leader);

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/log.h"
+#include "server/rights/peer_roles.h"
+#include "state/entry.h"
 
 namespace larch::server {
 namespace {
@@ -138,7 +140,7 @@ state::RightsByName Gatekeeper::list_rights(const std::string& after, size_t mos
 
 std::vector<Path> Gatekeeper::heed(ServerId id) {
   const auto told = unheeded_.find(id);
-  if (told == unheeded_.end() || !is_member(id)) return {};
+  if (told == unheeded_.end() || !has_a_say(role_of(id))) return {};
   wire::PeerHello hello = std::move(unheeded_.extract(told).mapped());
   std::vector<Path> ended = revoke({hello.revoked.begin(), hello.revoked.end()});
   std::ranges::copy(adopt(std::move(hello.rights)), std::back_inserter(ended));
@@ -174,12 +176,26 @@ ServerId Gatekeeper::server_of(wire::ConnectionId connection) const {
   return holder == holders_.end() ? ServerId{} : holder->second.server;
 }
 
-bool Gatekeeper::is_member(ServerId id) const {
-  return id && (raft_.membership().find_any(id) != nullptr || id == raft_.leader());
+bool Gatekeeper::is_member(ServerId id) const { return role_of(id).has_value(); }
+
+// This log may be so far behind that a server has been removed, and added again in another role.
+std::optional<consensus::Role> Gatekeeper::role_of(ServerId id) const {
+  const consensus::Member* member = raft_.membership().find_any(id);
+  const auto role = member != nullptr ? std::optional(member->role) : std::nullopt;
+  return id && id == raft_.leader() && !has_a_say(role) ? consensus::Role::voter : role;
 }
 
-bool Gatekeeper::hears_raft_from(Instant now, ServerId id) {
-  if (is_member(id)) return true;
+// A server of 0.10.0 seals nothing.
+bool Gatekeeper::is_sealed_by(ServerId id, const wire::RaftFrame& frame) const {
+  if (raft_.membership().format < state::kFormat9) return true;
+  const std::string sealer = host_.sealer_of(sealed_part_of(frame), frame.seal);
+  return server_named(sealer) == id && !is_revoked(sealer);
+}
+
+bool Gatekeeper::hears_raft_from(Instant now, const consensus::Message& message) {
+  const ServerId id = message.from;
+  if (!raft_.leader() && peers_.is_followed_by_a_member(id)) return true;
+  if (const auto role = role_of(id)) return may_send(*role, message);
   if (raft_.leader()) return false;
   const std::optional<uint64_t> password = raft_.password();
   if (!password || passwords_shown_[id].contains(*password)) return true;

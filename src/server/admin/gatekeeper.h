@@ -56,11 +56,14 @@ class Gatekeeper {
   state::RightsByName list_rights(const std::string& after, size_t most) const;
   ServerId server_of(wire::ConnectionId connection) const;  // None, unless the certificate is a server's.
 
-  // Only a member may relay, copy files or ask anything.
   bool is_member(ServerId id) const;
+  // The role that bounds what it may send. None unless it is a member.
+  std::optional<consensus::Role> role_of(ServerId id) const;
+  // Whether the frame is that server's own, though the third place carried it.
+  bool is_sealed_by(ServerId id, const wire::RaftFrame& frame) const;
   // A server that has fallen behind must also hear members that it doesn't know of yet. They know its
   // password.
-  bool hears_raft_from(Instant now, ServerId id);
+  bool hears_raft_from(Instant now, const consensus::Message& message);
 
   // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no
   // data yet, goes with any.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxUnlogged = 1024;
 constexpr size_t kMaxActBytes = 300;
+constexpr size_t kMaxOrderBytes = 9 << 10;  // More than the longest rights.
 constexpr Duration kRetryPeriod = 500ms;
 constexpr size_t kLinesOfOneCertificate = 16;  // In a minute, and of each kind.
 constexpr size_t kLinesOfAll = 128;
@@ -55,8 +56,9 @@ void Scribe::end_minute(Instant now, LeaderTerm* leader) {
 
 void Scribe::add(Instant now, state::Act act, LeaderTerm* leader) {
   act.time = clocks_.date(raft_.membership());
-  act.what.resize(std::min(act.what.size(), kMaxActBytes));
   const bool is_order = act.kind == state::Act::Kind::order;
+  if (const size_t most = is_order ? kMaxOrderBytes : kMaxActBytes; act.what.size() > most)
+    act.what.replace(most, std::string::npos, "...");
   log::info("{} {} {}", act.certificate, act.kind == state::Act::Kind::refusal ? "is" : "asks to",
             without_subscripts(act.what));
   if (unlogged_.empty()) next_try_ = now + kRetryPeriod;

@@ -286,3 +286,24 @@ def test_no_watcher_or_log_sees_the_subscripts_in_rights(cluster):
         assert "read ^PAT(...); write ^LOG(...)" in shown and "hidden" not in shown
     assert "hidden" in cluster.admin("rights").stdout
     assert not any("hidden" in log.read_text() for log in cluster.folder.glob("*.log"))
+
+
+def test_the_record_has_the_whole_of_a_long_order(cluster):
+    reads = [word for number in range(200) for word in ("--read", f"^RESULTS({number})")]
+    cluster.admin("rights", "agent", *reads, "--write", "^ORDERS")
+    wait_for(lambda: any(what.endswith("write ^ORDERS") for _, what in record(cluster)), what="its end")
+
+
+def test_an_agent_that_fills_the_lock_table_stops_only_itself(cluster):
+    limit(cluster, "--write", "^TMP")
+    python(cluster, f"""
+        hoarders, calls = [], 0
+        with pytest.raises(larch.LimitExceeded, match="the lock table is full"):
+            while True:
+                if calls % 19 == 0:
+                    hoarders.append(larch.connect())
+                calls += 1
+                hoarders[-1].lock([("TMP", calls, number, "x" * 990) for number in range(1000)])
+        clerk = larch.connect({cluster.environment(1)["LARCH_AGENT"]!r})
+        assert clerk.try_lock([("PAT", number, "x" * 990) for number in range(1000)])
+    """)

@@ -151,6 +151,21 @@ def test_one_site_grows_into_three_and_back(cluster):
     assert roles(cluster) == "vvv" and cluster.client("get", "^A") == "kept"
 
 
+@pytest.mark.parametrize("options", [["--standby"], THREE_SITES])
+def test_the_key_of_a_server_without_a_store_copies_none(make_cluster, options):
+    cluster = make_cluster(servers=5 if "--arbiter" in options else 3, options=options)
+    cluster.admin("status", "--wait", 60, "--all")
+    certificates = cluster.folder / "third" / "certs"
+    certificates.mkdir(parents=True)
+    shutil.copy(cluster.folder / "certs" / "ca.pem", certificates)
+    [server] = at(cluster, "third")
+    shutil.copy(cluster.folder / "certs" / f"server-{server.id}.pem", certificates / "admin.pem")
+    config, copy = shutil.copy(cluster.config, certificates.parent), cluster.folder / "copy"
+    done = larch("backup", "--config", config, "--to", copy, check=False)
+    assert done.returncode != 0 and "has a role that does not permit that" in done.stderr
+    assert not list(copy.rglob("*.sst"))
+
+
 def test_a_dead_tiebreaker_shows_in_the_status_and_is_replaced(make_cluster):
     cluster = make_cluster(options=["--standby"])
     cluster.client("set", "^A", "a patient's name")

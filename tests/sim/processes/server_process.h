@@ -104,6 +104,11 @@ class ServerProcess final : public Process, private server::Host {
   uint32_t folder_format() const override { return folder_.format; }
   server::FeedLag feed_lag() const override { return feed_lag_; }
   uint64_t draw_secret() override { return random().next(); }
+  std::string seal(std::string_view bytes) override { return certificate() + ":" + std::string(bytes); }
+  std::string sealer_of(std::string_view bytes, std::string_view seal) override {
+    const size_t colon = seal.find(':');
+    return std::string(seal.substr(colon + 1) == bytes ? seal.substr(0, colon) : "");
+  }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void give_up(const consensus::Parting& parting) override;
   bool has_listed(Term promotion) const override { return promotion && folder_.listed_for == promotion; }

@@ -50,6 +50,54 @@ TEST_P(Tiebreaker, HoldsNoWrite) {
   EXPECT_FALSE(tiebreaker().folder().store.bookmark().index);
 }
 
+// Whoever has its key sends messages of their own.
+class StolenTiebreaker : public Tiebreaker {
+ protected:
+  static constexpr Term kForgedTerm{1000};
+
+  void tell_everyone(const std::function<wire::Message(ServerId)>& message_for) {
+    ASSERT_TRUE(writes(0));
+    tiebreaker().post([&] {
+      for (const wire::ConnectionId connection : world().network().connections_of(tiebreaker())) {
+        if (const ServerId to = server::server_named(tiebreaker().peer(connection)->name))
+          tiebreaker().send(connection, message_for(to));
+      }
+    });
+    run(2s);
+  }
+  static wire::RaftFrame claim_of_lead(ServerId from, ServerId to) {
+    return {codec::encode(consensus::Message{.from = from, .to = to, .term = kForgedTerm})};
+  }
+  void expect_no_effect() {
+    for (uint64_t id = 1; id <= 5; ++id)
+      ASSERT_LT(server(id).raft().term(), kForgedTerm) << "the tiebreaker was obeyed";
+    EXPECT_TRUE(writes(0));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StolenTiebreaker, some_seeds());
+
+TEST_P(StolenTiebreaker, ItsKeyLeadsNobody) {
+  tell_everyone([&](ServerId to) { return claim_of_lead(tiebreaker().id(), to); });
+  expect_no_effect();
+}
+
+TEST_P(StolenTiebreaker, NorDoesItSpeakForAVoterOnADetour) {
+  tell_everyone([&](ServerId to) {
+    wire::RaftFrame frame = claim_of_lead({to == ServerId{1} ? 2U : 1U}, to);
+    frame.is_detour = frame.is_in_a_swap = true;
+    frame.seal = tiebreaker().certificate() + ":" + server::sealed_part_of(frame);
+    return frame;
+  });
+  expect_no_effect();
+}
+
+TEST_P(StolenTiebreaker, NorDoesItRevokeAnybody) {
+  tell_everyone([&](ServerId /*to*/) {
+    return wire::PeerHello{.from = tiebreaker().id(), .revoked = {"server-1", "server-2", "server-3"}};
+  });
+  expect_no_effect();
+}
+
 TEST_P(Tiebreaker, TheMainSiteOutlastsTheLossOfEitherOtherPlace) {
   for (const std::string lost : {"standby", "third"}) {
     lose(lost);

@@ -13,7 +13,7 @@ TEST(Peers, ACallerIsSuspectedOnlyOnceItsAddressHasBeenTriedForAWhile) {
   wire::Outbox outbox(transport);
   consensus::Raft raft({3}, {}, {.known_bad = true}, 1, start);
   const Options options;
-  Peers peers(outbox, raft, options);
+  Peers peers(outbox, raft, options, {});
   const auto logged_at = [&](Duration since_start) {
     testing::internal::CaptureStderr();
     peers.poll(start + since_start);
@@ -35,7 +35,7 @@ TEST(Peers, AnotherServerAtAMembersAddressIsAMistakeAndTheNameIsDialledAgain) {
   disk.add(consensus::formation({{{{1}, "one:1"}, {{2}, "two:1"}}}).entries.front());
   consensus::Raft raft({1}, {}, disk, 1, start);
   const Options options;
-  Peers peers(outbox, raft, options);
+  Peers peers(outbox, raft, options, {});
   peers.poll(start);
   const wire::ConnectionId wrong = transport.dialled.at("two:1");
   transport.peers[wrong].name = "server-3";
