@@ -77,7 +77,7 @@ recovery::Backup load(const Options& options, const recovery::Archive& archive, 
   net::raise_descriptor_limit();
   archive.create();
   const storage::AsOwner as_owner(archive.owned_folder());
-  const storage::File lock = storage::lock_folder(archive.folder());
+  const storage::File lock = archive.lock();
   warn_of_others(archive, backup.cluster);
 
   Workshop workshop(archive.folder() / "larch-loading", inputs, options);

@@ -77,10 +77,10 @@ void add_backup(CLI::App& larch) {
     }
     if (arguments->folder.empty()) throw CLI::RequiredError("--to");
     if (!arguments->new_key_file.empty()) {
-      recovery::FolderKey(arguments->folder, arguments->key_file).change_to(arguments->new_key_file);
+      recovery::FolderKey::change(arguments->folder, arguments->key_file, arguments->new_key_file);
       return fmt::print("{} now opens only with {}\n", arguments->folder, arguments->new_key_file);
     }
-    const recovery::Archive archive(arguments->folder, arguments->key_file);
+    recovery::Archive archive(arguments->folder, arguments->key_file);
     recovery::BackupOptions& options = arguments->options;
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);

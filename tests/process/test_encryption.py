@@ -220,7 +220,7 @@ def test_a_changed_cut_or_swapped_file_is_refused(cluster, folder, key):
         cluster.admin("backup", backups)
         archiver.catch_up()
     files = {path: data for path, data in contents(backups).items()
-             if path.parent.name != "changes" and not path.name.startswith(("files", "source-"))}
+             if path.parent.name != "changes" and not path.name.startswith(("files", "source-", "handover"))}
     assert len(files) >= 9
     paths = sorted(files)
     for path, other in zip(paths, paths[1:] + paths):
@@ -270,15 +270,38 @@ def test_a_key_is_changed_beside_a_running_archive(cluster, folder, key, monkeyp
     assert extracted(archiver.backups) == ['^A="1"']
 
 
+def test_a_replaced_key_opens_nothing_later_even_with_the_folders_old_keys(cluster, folder, key, monkeypatch):
+    backups = folder / "backups"
+    with archiving(cluster, backups) as archiver:
+        archiver.catch_up()
+        old_copies = {path: path.read_bytes() for path in backups.glob("folder-key-*")}
+        for name in "second", "third":
+            larch("backup", backups, "--new-key-file", make_key(folder / name))
+            monkeypatch.setenv("LARCH_KEY_FILE", str(folder / name))
+        cluster.client("set", "^A", "later")
+        archiver.catch_up()
+    cluster.admin("backup", backups)
+    for choice in ("--at", "latest", "--backup", 1), ("--backup", 2):
+        assert extracted(backups, *choice) == ['^A="later"']
+        with replaced(old_copies):
+            done = larch("extract", "--from", backups, "--key-file", key, *choice, check=False)
+        assert done.returncode == 1 and "later" not in done.stdout
+    assert "all intact" in larch("restore", backups, "--check").stdout
+
+
 def test_a_change_of_key_that_was_cut_short_is_finished_by_either_key(folder, key, loaded):
     old_copy = (loaded / "folder-key-2").read_bytes()
     new = make_key(folder / "new")
     larch("backup", loaded, "--new-key-file", new)
-    for either in (key, new):
+    for later, either in enumerate((key, new), 2):
         (loaded / "folder-key-2").write_bytes(old_copy)
         assert "is for another key" in refusal("restore", loaded, "--check", "--key-file", either)
+        larch("load", "--to", loaded, "--key-file", new, "-", input="^B=1\n")
+        (loaded / "folder-key-2").write_bytes(old_copy)
+        assert "Finish the change" in refusal("backup", loaded, "--new-key-file", make_key(folder / "other"))
         larch("backup", loaded, "--key-file", either, "--new-key-file", new)
-        larch("restore", loaded, "--check", "--key-file", new)
+        for number in 1, later:
+            larch("restore", loaded, "--check", "--key-file", new, "--backup", number)
 
 
 def test_one_copy_of_the_folders_key_is_enough_and_none_is_never_replaced(key, loaded):

@@ -139,6 +139,12 @@ void Archive::create() const {
   LARCH_CHECK(storage::is_under_a_key(folder_) == key_.has_value());
 }
 
+File Archive::lock() const {
+  File lock = storage::lock_folder(folder_);
+  if (key_) key_->refresh();
+  return lock;
+}
+
 void check_that_newest_is_known(const std::vector<Backup>& backups) {
   const Backup& last = backups.back();
   const Backup furthest = std::ranges::max(backups, {}, [](const Backup& one) { return one.listing.index; });

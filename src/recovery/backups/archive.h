@@ -38,6 +38,9 @@ class Archive {
 
   // Comes before any write. It makes the folder if there is none, an encrypted one if a key file was given.
   void create() const;
+  // Keeps other backups out, and changes of key.
+  storage::File lock() const;
+  FolderKey* key() { return key_ ? &*key_ : nullptr; }
 
   const storage::Path& folder() const { return folder_; }
   storage::Path files_folder() const {

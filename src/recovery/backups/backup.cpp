@@ -279,7 +279,7 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   admin::Client client(options.members.empty() ? config.addresses() : options.members, config.admin_tls());
   archive.create();
   const storage::AsOwner as_owner(archive.owned_folder());
-  const storage::File lock = storage::lock_folder(archive.folder());
+  const storage::File lock = archive.lock();
   remove_abandoned_scratch(archive.folder());
 
   std::vector<Holding> holdings;

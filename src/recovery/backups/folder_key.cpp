@@ -21,9 +21,11 @@ using storage::Checksum;
 using storage::Cipher;
 using storage::Path;
 using storage::Secret;
+using storage::Secrets;
 
 constexpr std::array kKeyCopies{"folder-key-1", "folder-key-2"};
 constexpr std::string_view kKeyFormat = "larch folder key 1\n";
+constexpr std::string_view kFormatOfSeveralKeys = "larch folder key 2\n";
 // It stands where a plain folder has its files, so that no earlier release can add any.
 constexpr std::string_view kNotice = "These backups are encrypted. Give their key with --key-file.\n";
 constexpr size_t kMostKeyFileBytes = 4096;
@@ -63,7 +65,7 @@ Cipher wrapping_in(const Path& key_file, const Path& folder) {
   if (is_regular_file(key_file) &&
       (status(key_file).permissions() & fs::perms::others_read) != fs::perms::none)
     log::warning("every user may read the key file {}; run chmod o-r on it", key_file.string());
-  return {key, kKeyFormat};
+  return {{key}, kKeyFormat};
 }
 
 void check_not_plain(const Path& folder) {
@@ -76,6 +78,82 @@ void check_not_plain(const Path& folder) {
         fmt::format("{} is not encrypted, so it takes no --key-file or LARCH_KEY_FILE. To begin encrypting, "
                     "start a new folder",
                     folder.string()));
+  }
+}
+
+std::string bytes_of(const Secrets& keys) {
+  return {reinterpret_cast<const char*>(keys.data()), keys.size() * sizeof(Secret)};
+}
+
+Secrets keys_in(std::string_view bytes) {
+  Secrets keys(bytes.size() / sizeof(Secret));
+  std::copy_n(bytes.data(), keys.size() * sizeof(Secret), reinterpret_cast<char*>(keys.data()));
+  return keys;
+}
+
+// The encrypted keys. None if the copy is missing or damaged, which the checksum tells from a wrong key.
+std::optional<std::string> wrapped_in(const Path& copy) {
+  std::string text;
+  try {
+    if (exists(copy)) text = read_file(copy);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::io_error) throw;
+  }
+  const std::string record = text.substr(std::min(text.size(), Checksum::kDigits));
+  if (!text.starts_with(Checksum::of(record))) return std::nullopt;
+  if (!record.starts_with(kKeyFormat) && !record.starts_with(kFormatOfSeveralKeys))
+    throw std::runtime_error(copy.parent_path().string() + " was encrypted by a later version of Larch");
+  return record.substr(kKeyFormat.size());
+}
+
+size_t most_keys_in(const Path& folder) {
+  size_t bytes = Cipher::kAddedBytes;
+  for (const char* name : kKeyCopies) bytes = std::max(bytes, wrapped_in(folder / name).value_or("").size());
+  return (bytes - Cipher::kAddedBytes) / sizeof(Secret);
+}
+
+// None if the folder has no key yet. A change that was cut short has left more in one copy, which `next` may
+// open. Without them, what they have encrypted would pass for damage.
+Secrets read_copies(const Path& folder, const Cipher& wrapping, std::string& flaw,
+                    const Cipher* next = nullptr) {
+  Secrets keys;
+  std::string faults;
+  bool has_any = false;
+  bool opens_any = false;
+  for (const char* name : kKeyCopies) {
+    const Path copy = folder / name;
+    const std::optional<std::string> wrapped = wrapped_in(copy);
+    std::optional<std::string> bytes = wrapped ? wrapping.decrypt(*wrapped) : std::nullopt;
+    has_any |= wrapped.has_value();
+    opens_any |= bytes.has_value();
+    if (!bytes)
+      faults +=
+          fmt::format("{} {}. ", copy.string(), wrapped ? "is for another key" : "is missing or damaged");
+    if (!bytes && wrapped && next != nullptr) bytes = next->decrypt(*wrapped);
+    Secrets fewer = keys_in(bytes.value_or(""));
+    if (fewer.size() > keys.size()) fewer.swap(keys);
+    if (!std::equal(fewer.rbegin(), fewer.rend(), keys.rbegin()))
+      throw storage::Damaged(fmt::format("{} or {} is another folder's", copy.string(), kKeyCopies[0]));
+  }
+  if (has_any && !opens_any)
+    throw std::runtime_error(fmt::format("that is not the key of {}", folder.string()));
+  if (!has_any && exists(folder / FolderKey::kEncryptedFiles))
+    throw storage::Damaged(faults +
+                           "Nothing can be read without one of them; take it from a copy of the folder");
+  if (keys.size() < most_keys_in(folder))
+    throw std::runtime_error(faults + "Finish the change to that key, with `larch backup --new-key-file`");
+  if (has_any && !faults.empty())
+    flaw = faults + "`larch backup --new-key-file` mends that, also with the same key";
+  return keys;
+}
+
+void write_copies(const Path& folder, const Secrets& keys, const Cipher& wrapping) {
+  for (const char* name : kKeyCopies) {
+    const std::string record =
+        std::string(keys.size() > 1 ? kFormatOfSeveralKeys : kKeyFormat) + wrapping.encrypt(bytes_of(keys));
+    replace_file(folder / name, Checksum::of(record) + record,
+                 fs::perms::owner_read | fs::perms::owner_write);
+    storage::sync_folder(folder);
   }
 }
 
@@ -104,57 +182,9 @@ void check_outside_encrypted_folders(const Path& place) {
 FolderKey::FolderKey(Path folder, const Path& key_file)
     : folder_(std::move(folder)), wrapping_(wrapping_in(key_file, folder_)) {
   check_not_plain(folder_);
-  if (const std::optional<Secret> key = read_copies(flaw_)) storage::encrypt_under(folder_, *key);
+  if (const Secrets keys = read_copies(folder_, wrapping_, flaw_); !keys.empty())
+    storage::encrypt_under(folder_, keys);
   if (!flaw_.empty()) log::warning("{}", flaw_);
-}
-
-// None if the folder has no key yet. The checksum tells damage from a wrong key.
-std::optional<Secret> FolderKey::read_copies(std::string& flaw) const {
-  std::optional<Secret> key;
-  std::string faults;
-  bool is_wrong_key = false;
-  for (const char* name : kKeyCopies) {
-    const Path copy = folder_ / name;
-    std::string text;
-    try {
-      if (exists(copy)) text = read_file(copy);
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::io_error) throw;
-    }
-    const std::string record = text.substr(std::min(text.size(), Checksum::kDigits));
-    const bool is_whole = text.starts_with(Checksum::of(record));
-    if (is_whole && !record.starts_with(kKeyFormat))
-      throw std::runtime_error(folder_.string() + " was encrypted by a later version of Larch");
-    const auto bytes = is_whole ? wrapping_.decrypt(record.substr(kKeyFormat.size())) : std::nullopt;
-    Secret found{};
-    if (bytes && bytes->size() == found.size()) {
-      std::ranges::copy(*bytes, found.begin());
-      if (key && key != found)
-        throw storage::Damaged(fmt::format("{} or {} is another folder's", copy.string(), kKeyCopies[0]));
-      key = found;
-      continue;
-    }
-    is_wrong_key = is_wrong_key || is_whole;
-    faults +=
-        fmt::format("{} {}. ", copy.string(), is_whole ? "is for another key" : "is missing or damaged");
-  }
-  if (key && !faults.empty())
-    flaw = faults + "`larch backup --new-key-file` mends that, also with the same key";
-  if (key) return key;
-  if (is_wrong_key) throw std::runtime_error(fmt::format("that is not the key of {}", folder_.string()));
-  if (!exists(folder_ / kEncryptedFiles)) return std::nullopt;
-  throw storage::Damaged(faults +
-                         "Nothing can be read without one of them; take it from a copy of the folder");
-}
-
-void FolderKey::write_copies(const Secret& key, const Cipher& wrapping) const {
-  for (const char* name : kKeyCopies) {
-    const std::string record =
-        std::string(kKeyFormat) + wrapping.encrypt({reinterpret_cast<const char*>(key.data()), key.size()});
-    replace_file(folder_ / name, Checksum::of(record) + record,
-                 fs::perms::owner_read | fs::perms::owner_write);
-    storage::sync_folder(folder_);
-  }
 }
 
 // A plain backup that begins meanwhile makes its folder of files first, so only one of the two gets that
@@ -168,22 +198,49 @@ void FolderKey::create() const {
   const storage::File lock = storage::lock_folder(folder_);
   check_not_plain(folder_);
   std::string flaw;
-  const std::optional<Secret> found = read_copies(flaw);
-  const Secret key = found.value_or(storage::random_secret());
-  if (!found || !flaw.empty()) write_copies(key, wrapping_);
-  LARCH_CHECK(read_copies(flaw) == key);
-  storage::encrypt_under(folder_, key);
+  Secrets keys = read_copies(folder_, wrapping_, flaw);
+  if (keys.empty() || !flaw.empty()) {
+    if (keys.empty()) keys = {storage::random_secret()};
+    write_copies(folder_, keys, wrapping_);
+  }
+  LARCH_CHECK(read_copies(folder_, wrapping_, flaw) == keys);
+  storage::encrypt_under(folder_, keys);
 }
 
-void FolderKey::change_to(const Path& key_file) const {
-  const Cipher wrapping = wrapping_in(key_file, folder_);
-  if (!is_encrypted(folder_)) throw std::runtime_error(folder_.string() + " holds no encrypted backups");
-  const storage::AsOwner as_owner(folder_ / kEncryptedFiles);
-  const storage::File lock = storage::lock_folder(folder_);
+void FolderKey::refresh() const {
+  heed();
   std::string flaw;
-  const std::optional<Secret> key = read_copies(flaw);
-  if (!key) throw std::runtime_error(folder_.string() + " has no key yet");
-  write_copies(*key, wrapping);
+  if (most_keys_in(folder_) > storage::keys_over(folder_).size())
+    storage::encrypt_under(folder_, read_copies(folder_, wrapping_, flaw));
+}
+
+// A change writes the copies, and then looks for listeners. So it finds this one, or this finds its copies.
+void FolderKey::listen(const Path& log_folder) {
+  handover_.emplace(log_folder);
+  refresh();
+}
+
+void FolderKey::heed() const {
+  const Secrets given = keys_in(handover_ ? handover_->take() : "");
+  if (given.size() > storage::keys_over(folder_).size()) storage::encrypt_under(folder_, given);
+}
+
+void FolderKey::change(const Path& folder, const Path& key_file, const Path& new_key_file) {
+  const Cipher old_wrapping = wrapping_in(key_file, folder);
+  check_not_plain(folder);
+  const Cipher wrapping = wrapping_in(new_key_file, folder);
+  if (!is_encrypted(folder)) throw std::runtime_error(folder.string() + " holds no encrypted backups");
+  const storage::AsOwner as_owner(folder / kEncryptedFiles);
+  const storage::File lock = storage::lock_folder(folder);
+  std::string flaw;
+  Secrets keys = read_copies(folder, old_wrapping, flaw, &wrapping);
+  if (keys.empty()) throw std::runtime_error(folder.string() + " has no key yet");
+  keys.insert(keys.begin(), storage::random_secret());
+  write_copies(folder, keys, wrapping);
+  storage::encrypt_under(folder, keys);
+  for (const fs::directory_entry& each : fs::directory_iterator(folder)) {
+    if (each.path().filename().native().starts_with("log-")) Handover::give(each, bytes_of(keys));
+  }
 }
 
 }  // namespace larch::recovery

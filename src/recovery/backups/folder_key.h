@@ -1,11 +1,13 @@
 #pragma once
 
+#include "recovery/backups/handover.h"
 #include "storage/files/cipher.h"
 
 namespace larch::recovery {
 
-// The key of an encrypted folder of backups. It is drawn once, and kept in the folder twice, encrypted with
-// the operator's key. Calls throw std::runtime_error, with a message for the operator.
+// The keys of an encrypted folder of backups. One is drawn at first, and another at each change of the
+// operator's key, under which they are kept in the folder, twice. Calls throw std::runtime_error, with a
+// message for the operator.
 class FolderKey {
  public:
   static constexpr const char* kPlainFiles = "files";
@@ -16,18 +18,25 @@ class FolderKey {
 
   // Gives the folder a key, unless it has one.
   void create() const;
-  // From now on only that file opens the folder. It also mends a copy.
-  void change_to(const storage::Path& key_file) const;
+  // Once the folder is locked: takes up a change that came since this was made, or refuses the old key.
+  void refresh() const;
+  // For an archive, which runs through changes: listen once it has locked its log, and heed before each
+  // write.
+  void listen(const storage::Path& log_folder);
+  void heed() const;
   // What is wrong with one of the copies, if anything.
   const std::string& flaw() const { return flaw_; }
 
- private:
-  std::optional<storage::Secret> read_copies(std::string& flaw) const;
-  void write_copies(const storage::Secret& key, const storage::Cipher& wrapping) const;
+  // From now on only the new key opens the folder, and nothing that the old one opened leads to what is
+  // written later. It also mends a copy.
+  static void change(const storage::Path& folder, const storage::Path& key_file,
+                     const storage::Path& new_key_file);
 
+ private:
   storage::Path folder_;
   storage::Cipher wrapping_;
   std::string flaw_;
+  std::optional<Handover> handover_;
 };
 
 bool is_encrypted(const storage::Path& folder);

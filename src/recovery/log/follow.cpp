@@ -58,7 +58,7 @@ std::optional<Fingerprint> fingerprint_among(std::span<const consensus::Entry> e
 
 class Follower {
  public:
-  Follower(const config::Config& config, const Archive& archive, BackupOptions options)
+  Follower(const config::Config& config, Archive& archive, BackupOptions options)
       : config_(config),
         archive_(archive),
         options_(std::move(options)),
@@ -68,6 +68,7 @@ class Follower {
         reported_(writer_.head()) {}
 
   [[noreturn]] void run() {
+    if (FolderKey* key = archive_.key()) key->listen(archive_.log_folder(cluster_));
     if (!writer_.head().began) begin();
     log::info("archiving the log after entry {}", writer_.head().last.index.value);
     const std::jthread reporter([this](const std::stop_token& stop) { keep_reporting(stop); });
@@ -166,6 +167,7 @@ class Follower {
   }
 
   void append(std::span<const consensus::Entry> entries) {
+    if (const FolderKey* key = archive_.key()) key->heed();
     std::vector<DatedEntry> dated;
     Setbacks setbacks = writer_.head().setbacks;
     for (const consensus::Entry& entry : entries)
@@ -245,7 +247,7 @@ class Follower {
   }
 
   const config::Config& config_;
-  const Archive& archive_;
+  Archive& archive_;
   const BackupOptions options_;
   const std::string cluster_;
   LogWriter writer_;
@@ -261,7 +263,7 @@ class Follower {
 
 }  // namespace
 
-void follow_log(const config::Config& config, const Archive& archive, const BackupOptions& options) {
+void follow_log(const config::Config& config, Archive& archive, const BackupOptions& options) {
   if (storage::is_root_in_anothers(archive.owned_folder())) {
     throw std::runtime_error(
         archive.folder().string() +

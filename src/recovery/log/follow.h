@@ -8,7 +8,6 @@ namespace larch::recovery {
 // backup whenever the archive has none that its log carries on from. It outwaits any fault of the cluster's,
 // and throws std::runtime_error only if the archive can't be written, or holds another history, or if the
 // certificates become another cluster's.
-[[noreturn]] void follow_log(const config::Config& config, const Archive& archive,
-                             const BackupOptions& options);
+[[noreturn]] void follow_log(const config::Config& config, Archive& archive, const BackupOptions& options);
 
 }  // namespace larch::recovery

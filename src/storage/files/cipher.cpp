@@ -21,7 +21,7 @@ static_assert(Cipher::kAddedBytes == kNonceBytes + kTagBytes);
 struct FolderKeys {
   std::atomic<bool> has_any = false;  // A server has none, and then takes no lock.
   Mutex mutex;
-  std::map<Path, Secret> by_folder ABSL_GUARDED_BY(mutex);
+  std::map<Path, Secrets> by_folder ABSL_GUARDED_BY(mutex);
 };
 
 // Never destroyed: RocksDB's own threads outlive static destructors.
@@ -33,7 +33,7 @@ FolderKeys& folder_keys() {
 Path spelling_of(const Path& path) { return (absolute(path) / "").lexically_normal().parent_path(); }
 
 // The key of the innermost folder that has one, and the rest of the path.
-std::optional<std::pair<Secret, Path>> key_over(const Path& path) {
+std::optional<std::pair<Secrets, Path>> key_over(const Path& path) {
   FolderKeys& keys = folder_keys();
   if (!keys.has_any) return std::nullopt;
   const Path whole = spelling_of(path);
@@ -80,11 +80,11 @@ Secret random_secret() {
   return secret;
 }
 
-void encrypt_under(const Path& folder, const Secret& key) {
-  FolderKeys& keys = folder_keys();
-  const MutexLock lock(keys.mutex);
-  keys.by_folder[spelling_of(folder)] = key;
-  keys.has_any = true;
+void encrypt_under(const Path& folder, const Secrets& keys) {
+  FolderKeys& all = folder_keys();
+  const MutexLock lock(all.mutex);
+  all.by_folder[spelling_of(folder)] = keys;
+  all.has_any = true;
 }
 
 void encrypt_like(const Path& folder, const Path& other) {
@@ -93,9 +93,15 @@ void encrypt_like(const Path& folder, const Path& other) {
 
 bool is_under_a_key(const Path& path) { return key_over(path).has_value(); }
 
-Cipher::Cipher(const Secret& key, std::string_view name) {
-  LARCH_CHECK(!name.empty());
-  LARCH_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), octets_of(name), name.size(), key_.data(), nullptr));
+Secrets keys_over(const Path& path) { return key_over(path).value_or(std::pair<Secrets, Path>()).first; }
+
+Cipher::Cipher(Secrets keys, std::string_view name) : keys_(std::move(keys)) {
+  LARCH_CHECK(!name.empty() && !keys_.empty());
+  for (Secret& own : keys_) {
+    const Secret key = own;
+    LARCH_CHECK(
+        HMAC(EVP_sha256(), key.data(), key.size(), octets_of(name), name.size(), own.data(), nullptr));
+  }
 }
 
 // The prefixes keep a name that was read from a file from passing for a path.
@@ -108,7 +114,7 @@ std::optional<Cipher> Cipher::of(const Path& file, std::string_view name) {
 std::string Cipher::encrypt(std::string_view bytes, std::string_view context) const {
   std::string stored(bytes.size() + kAddedBytes, '\0');
   LARCH_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(stored.data()), kNonceBytes) == 1);
-  LARCH_CHECK(run_gcm(/*encrypts=*/true, key_, {stored.data(), kNonceBytes}, context, bytes,
+  LARCH_CHECK(run_gcm(/*encrypts=*/true, keys_.front(), {stored.data(), kNonceBytes}, context, bytes,
                       &stored[kAddedBytes], &stored[kNonceBytes]));
   return stored;
 }
@@ -117,10 +123,12 @@ std::optional<std::string> Cipher::decrypt(std::string_view stored, std::string_
   if (stored.size() < kAddedBytes) return std::nullopt;
   std::string bytes(stored.size() - kAddedBytes, '\0');
   std::string tag(stored.substr(kNonceBytes, kTagBytes));
-  if (!run_gcm(/*encrypts=*/false, key_, stored.substr(0, kNonceBytes), context, stored.substr(kAddedBytes),
-               bytes.data(), tag.data()))
-    return std::nullopt;
-  return bytes;
+  for (const Secret& key : keys_) {
+    if (run_gcm(/*encrypts=*/false, key, stored.substr(0, kNonceBytes), context, stored.substr(kAddedBytes),
+                bytes.data(), tag.data()))
+      return bytes;
+  }
+  return std::nullopt;
 }
 
 }  // namespace larch::storage

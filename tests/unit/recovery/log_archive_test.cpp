@@ -42,7 +42,7 @@ class LogArchive : public testing::Test {
 TEST_F(LogArchive, UnderAKeyAFrameWithASoundChecksumIsNotEnough) {
   append(1, 4);
   fs::rename(folder_, scratch_ / "plain");
-  storage::encrypt_under(folder_, storage::random_secret());
+  storage::encrypt_under(folder_, {storage::random_secret()});
   append(1, 8);
   EXPECT_EQ(read_to_end(1), 8);
   fs::copy(scratch_ / "plain" / file(1).filename(), file(1), fs::copy_options::overwrite_existing);

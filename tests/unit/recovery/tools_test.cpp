@@ -179,7 +179,7 @@ TEST_P(AfterAGap, TheArchiveStopsIfTheTermShowsALoss) {
     const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{1s}}}}};
     return consensus::Entry{{index}, {term}, consensus::Payload(codec::encode(contents))};
   };
-  const Archive archive(scratch_ / "backups");
+  Archive archive(scratch_ / "backups");
   storage::make_folder(archive.folder());
   const storage::Path log = archive.log_folder(config_.cluster_id());
   LogWriter(log).append({{1s, entry(5, 7)}}, {}, {.term = {7}, .timed = {5}, .time = 1s});

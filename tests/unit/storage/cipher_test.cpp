@@ -22,7 +22,7 @@ constexpr uint64_t kStoredChunk = Chunks::kChunkBytes + Cipher::kAddedBytes;
 
 class UnderAKey : public testing::Test {
  protected:
-  UnderAKey() { encrypt_under(scratch_.path(), random_secret()); }
+  UnderAKey() { encrypt_under(scratch_.path(), {random_secret()}); }
 
   // Two chunks and a half.
   std::string write_file(const Path& path, char filling = 'x', std::string_view label = {}) {
@@ -99,7 +99,7 @@ TEST_F(UnderAKey, ASealedFileOpensOnlyUnderItsNameAndKey) {
   EXPECT_EQ(read_sealed(scratch_ / "./file"), "a secret");
   fs::copy(path_, scratch_ / "copy");
   EXPECT_THROW(read_sealed(scratch_ / "copy"), Damaged);
-  encrypt_under(scratch_ / "", random_secret());
+  encrypt_under(scratch_ / "", {random_secret()});
   EXPECT_THROW(read_sealed(path_), Damaged);
 }
 

@@ -1,0 +1,17 @@
+# A replaced key opened later backups
+
+**Found by** the manual, which admitted it, and a tester.
+
+**How it showed.** The old key, with the two `folder-key` files of an earlier copy, extracted a diagnosis that was written after the change.
+
+**Cause.** A change wrapped the same folder key anew.
+
+**Fix.** A change draws a new folder key, which encrypts from then on. The earlier ones only decrypt. A running archive has nothing that the old key's holder lacks, so it now draws a key pair as it starts, and a change encrypts the new keys to that. Having it wait for its key file to change was simpler, but the manual lets it run on, and a key may come from a pipe.
+
+A change that is cut short leaves more keys in one copy than in the other. The old key is then refused for anything but finishing it, since it would take the new files for damage.
+
+**Tests.** `test_a_replaced_key_opens_nothing_later_even_with_the_folders_old_keys`, `test_a_change_of_key_that_was_cut_short_is_finished_by_either_key`. The test that changes each file of a folder passes over the archive's public key, which holds no data.
+
+**Cost.** Release 0.10.0 can't read a folder whose key this one has changed. A block under an earlier key is decrypted once for each later one.
+
+**What remains.** Tables from before the change stay under their key. Whoever has that and can write to the folder can forge files. An archive of 0.10.0 that is running goes on with the old key.
