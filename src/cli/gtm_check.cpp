@@ -77,7 +77,7 @@ std::vector<fs::path> present_directory() {
   for (const char* variable : {"ydb_gbldir", "gtmgbldir"}) {
     const char* named = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
     if (named == nullptr) continue;
-    const fs::path path = fs::path(named).has_extension() ? named : fs::path(named).replace_extension("gld");
+    const fs::path path = gtm::gld::translated(named, ".gld");
     return fs::is_regular_file(path) ? std::vector{path} : std::vector<fs::path>();
   }
   return {};
@@ -85,14 +85,20 @@ std::vector<fs::path> present_directory() {
 
 using Counts = std::map<migration::Concern, size_t>;
 
-// Returns how many files it read. One that wasn't asked for by name is no reason to fail.
-size_t check_databases(const std::vector<fs::path>& named, Counts& counts) {
+struct DatabaseFiles {
   size_t read = 0;
+  size_t unread = 0;
+};
+
+// One that wasn't asked for by name is no reason to leave the rest unchecked.
+DatabaseFiles check_databases(const std::vector<fs::path>& named, Counts& counts) {
+  DatabaseFiles seen;
   const auto attempt = [&](const auto& step) {
     try {
       step();
     } catch (const std::runtime_error& error) {
       if (!named.empty()) throw;
+      ++seen.unread;
       fmt::print(stderr, "larch: not checked: {}\n", error.what());
     }
   };
@@ -103,7 +109,7 @@ size_t check_databases(const std::vector<fs::path>& named, Counts& counts) {
     journals::Definitions found;
     attempt([&] {
       found.add_those_of(file);
-      ++read;
+      ++seen.read;
     });
     const auto tell = [&](migration::Concern concern, const std::string& what) {
       ++counts[concern];
@@ -112,13 +118,13 @@ size_t check_databases(const std::vector<fs::path>& named, Counts& counts) {
     for (const std::string& name : found.triggers) tell(migration::Concern::trigger, name);
     for (const std::string& name : found.collated) tell(migration::Concern::collation, '^' + name);
   }
-  return read;
+  return seen;
 }
 
 void check(const CheckArguments& arguments) {
   const std::set<fs::path> routines = routines_in(arguments.paths);
   Counts counts;
-  const size_t databases = check_databases(arguments.databases, counts);
+  const DatabaseFiles databases = check_databases(arguments.databases, counts);
   size_t affected = 0;
   for (const fs::path& routine : routines) {
     const auto findings = migration::check_routine(source_of(routine));
@@ -137,9 +143,10 @@ void check(const CheckArguments& arguments) {
   fmt::print(
       "{} of {} routines need attention. Code that is built at run time or kept in globals was not seen.\n",
       affected, routines.size());
-  fmt::print("Read the definitions of {} database files{}.\n", databases,
-             databases == 0 ? ": name the site's with --database" : "");
+  fmt::print("Read the definitions of {} database files{}.\n", databases.read,
+             databases.read == 0 ? ": name the site's with --database" : "");
   if (!counts.empty()) throw CLI::RuntimeError(kHasFindings);
+  if (databases.unread > 0) throw std::runtime_error("a database could not be read, and may have triggers");
 }
 
 void add_gtm_check(CLI::App& larch) {
@@ -154,7 +161,8 @@ void add_gtm_check(CLI::App& larch) {
                   "A global directory or a database file. The default is $gtmgbldir.")
       ->allow_extra_args(false)
       ->check(CLI::ExistingFile.description(""));
-  command.footer("Exits 0 if it finds nothing, and 4 if it finds anything.");
+  command.footer(
+      "Exits 0 if it finds nothing, 4 if it finds anything, and else 1 if it could not read a database.");
   command.callback([arguments] { check(*arguments); });
 }
 

@@ -48,9 +48,10 @@ void follow(const MoveArguments& arguments) {
     const journals::Region* const unfinished = follower.unfinished();
     const journals::Region* const left = arguments.to_backup ? nullptr : follower.left_behind();
     if (const journals::Region* gone = follower.abandoned(); gone != nullptr && !arguments.to_backup) {
-      throw std::runtime_error(gone->path() +
-                               ": the site no longer writes to it. Give the region's current journal, or if "
-                               "its journaling is off, load the site again, from a later backup");
+      throw std::runtime_error(
+          gone->path() +
+          ": the site no longer writes to it. Give the region's current journal, or if "
+          "its journaling is off, load the site again, into a new cluster and from a later backup");
     }
     const bool have_ended = !is_behind && unfinished == nullptr && left == nullptr;
     const auto in_use = arguments.follow.to_end && have_ended ? follower.database_in_use() : std::nullopt;

@@ -93,12 +93,23 @@ void Follower::refuse_to_lose(Definitions found) const {
       collated);
 }
 
+// Nothing would keep them current, and a later load would not remove what the site has killed.
+void Follower::refuse_stale_copies() {
+  for (const std::string& name : options_.left_out) {
+    if (session_.data(Key::of(name)) == 0) continue;
+    throw std::runtime_error(
+        fmt::format("^{0} is to be left out, but the cluster has a copy, which would go stale. Run `larch "
+                    "kill '^{0}'` first",
+                    name));
+  }
+}
+
 Position Follower::first_position() {
   Position position = stored_ ? Position::parse(*stored_) : Position{options_.since};
   if (position.since != options_.since) {
     throw std::runtime_error(
-        fmt::format("this cluster has followed a site since {}. Give that time to go on, or kill "
-                    "^%larchFollow to start again",
+        fmt::format("this cluster has followed a site since {}. Give that time to go on. A later backup "
+                    "needs a new cluster, since a load removes nothing",
                     admin::format_time(position.since)));
   }
   if (position.stage == Stage::unknown) against_loads_.emplace(keep_loads_out(session_));
@@ -116,6 +127,7 @@ Position Follower::first_position() {
         "^{} has been left out so far. Name it in --except to go on, or kill ^%larchFollow to start again",
         name));
   }
+  if (position.stage != Stage::ended) refuse_stale_copies();
   return position;
 }
 

@@ -46,6 +46,7 @@ class Follower {
 
  private:
   Position first_position();
+  void refuse_stale_copies();
   Site::Regions open_regions() const;
   SharedGlobals shared_globals() const;
   void check_shared_globals();

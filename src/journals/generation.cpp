@@ -77,8 +77,9 @@ void Generation::read_header() {
     fail("its format is not that of GT.M V7.0 or YottaDB r2.0x on a little-endian machine");
   if (number_at<uint32_t>(bytes, 1096) != 0) fail("it is encrypted");
   if (number_at<uint32_t>(bytes, 244) != 0)
-    throw Recovered(
-        path_ + ": a recovery has undone some of its updates, so load the site again, from a later backup");
+    throw Recovered(path_ +
+                    ": a recovery has undone some of its updates, so load the site again, into a new cluster "
+                    "and from a later backup");
   const auto name_at = [&](size_t offset) { return std::string(bytes.substr(offset, 256).c_str()); };
   header_ = {.created = Time(number_at<int64_t>(bytes, 192)),
              .first_number = number_at<uint64_t>(bytes, 208),

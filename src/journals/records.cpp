@@ -122,8 +122,8 @@ std::optional<Record> decode(std::string_view record) {
   Record decoded{kind.value_or(Record::Kind::commit), Time(number_at<uint32_t>(record, 8)),
                  number_at<uint64_t>(record, 16), number_at<uint64_t>(record, 24)};
   if (kind) {
-    decoded.rank = number_at<uint32_t>(record, 40);
-    decoded.update = update_in(record);
+    const auto flags = number_at<uint8_t>(record, kKeyOffset + 3);
+    decoded.part = {update_in(record), number_at<uint32_t>(record, 40), (flags & 1) != 0, (flags & 2) != 0};
   } else {
     decoded.regions = number_at<uint16_t>(record, 42);
   }

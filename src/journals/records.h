@@ -11,15 +11,22 @@ namespace larch::journals {
 
 using Time = std::chrono::seconds;  // Since 1970, by the site's clock.
 
+// One update of a transaction.
+struct Part {
+  Update update;
+  uint32_t rank = 0;  // Among its transaction's in all regions.
+  bool is_of_trigger = false;
+  bool may_fire_triggers = false;  // Its global has some.
+};
+
 struct Record {
   enum class Kind : uint8_t { alone, part, commit };
   Kind kind = Kind::alone;
   Time time{};
   uint64_t number = 0;   // Each database file numbers its own transactions, from 1.
   uint64_t token = 0;    // The same in each region that a transaction wrote to.
-  uint32_t rank = 0;     // Of a part, among its transaction's in all regions.
   uint32_t regions = 0;  // Of a commit.
-  std::optional<Update> update;
+  std::optional<Part> part;
 };
 
 // Zero if it lies past the end.

@@ -37,7 +37,7 @@ RecentSets Region::sets_since(Time time) const {
   Region again(path_, std::max(time, since_), std::nullopt);
   for (const Share* share = nullptr; (share = again.peek()) != nullptr && share->number < next_number_;
        again.take()) {
-    for (const auto& [rank, update] : share->ranked_updates) sets.add(update, share->time);
+    for (const Part& part : share->parts) sets.add(part.update, share->time);
   }
   return sets;
 }
@@ -84,7 +84,7 @@ void Region::add(Record record) {
   if (record.number < next_number_ || record.time < since_) return;
   if (share_ && share_->number != record.number) fail_for_commit();
   if (!share_) share_ = {record.time, record.number, record.token};
-  if (record.update) share_->ranked_updates.emplace_back(record.rank, std::move(*record.update));
+  if (record.part) share_->parts.push_back(std::move(*record.part));
   if (record.kind == Record::Kind::commit) share_->regions = record.regions;
   is_whole_ = record.kind != Record::Kind::part;
 }
@@ -92,12 +92,16 @@ void Region::add(Record record) {
 bool Region::enter_next_generation() {
   if (!std::filesystem::exists(path_)) return false;
   if (!current_.has_ended())
-    current_.fail("it was replaced without being closed, so load the site again, from a later backup");
+    current_.fail(
+        "it was replaced without being closed, so load the site again, into a new cluster and from a later "
+        "backup");
   Generation next = search_back(path_, "the updates made before then", [&](const Header& header) {
     return current_.is_at(path_of_previous(header, path_));
   });
   if (next.header().first_number != current_.header().end_number)
-    next.fail("some updates before it were not journaled, so load the site again, from a later backup");
+    next.fail(
+        "some updates before it were not journaled, so load the site again, into a new cluster and from a "
+        "later backup");
   current_ = std::move(next);
   note_left_behind(false);
   next_number_ = current_.header().first_number;

@@ -21,7 +21,7 @@ struct Share {
   uint64_t number = 0;
   uint64_t token = 0;
   uint32_t regions = 1;
-  std::vector<std::pair<uint32_t, Update>> ranked_updates;
+  std::vector<Part> parts;
 };
 
 // A region's shares in order, from generation to generation. Its calls throw std::runtime_error.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/times.h"
+#include "journals/triggered.h"
 
 namespace larch::journals {
 namespace {
@@ -50,18 +51,17 @@ std::optional<Transaction> Site::take_whole(const Head& first) {
   };
   if (std::ranges::count_if(heads_, belongs) < lead.regions) return std::nullopt;
   if (lead.regions > 1) waiting_since_ = kNever;
-  Transaction whole{lead.time};
+  const Time time = lead.time;
   std::vector<Head> parties;
   std::ranges::copy_if(heads_, std::back_inserter(parties), belongs);
-  std::vector<std::pair<uint32_t, Update>> ranked;
+  std::vector<Part> parts;
   for (const Head& party : parties) {
     if (regions_.size() > 1) remember(*party.first, *party.second);
     Share share = party.first->take();
-    std::ranges::move(share.ranked_updates, std::back_inserter(ranked));
+    std::ranges::move(share.parts, std::back_inserter(parts));
   }
-  if (parties.size() > 1) std::ranges::stable_sort(ranked, {}, [](const auto& pair) { return pair.first; });
-  for (auto& [rank, update] : ranked) whole.updates.push_back(std::move(update));
-  return whole;
+  if (parties.size() > 1) std::ranges::stable_sort(parts, {}, &Part::rank);
+  return Transaction{time, in_order_of_effect(std::move(parts), time)};
 }
 
 RecentSets& Site::recent_of(const Region& region) {
@@ -70,7 +70,8 @@ RecentSets& Site::recent_of(const Region& region) {
 
 void Site::remember(const Region& region, const Share& share) {
   RecentSets& recent = recent_of(region);
-  for (const auto& [rank, update] : share.ranked_updates) {
+  for (const Part& part : share.parts) {
+    const Update& update = part.update;
     recent.add(update, share.time);
     if (std::holds_alternative<Kill>(update)) kills_.try_emplace({&region, key_of(update)}, share.time);
   }

@@ -75,7 +75,8 @@ void check_start(const std::vector<std::string>& journals, const Position& posit
   if (doubts.empty() || trusts_load) return;
   throw std::runtime_error(
       doubts +
-      "So the load may not fit these journals. Start again from a new backup. Or give --trust-load, if the "
+      "So the load may not fit these journals. Start again from a new backup, in a new cluster. Or give "
+      "--trust-load, if the "
       "load was copied from the site after all that and after --since, or if the region is new");
 }
 

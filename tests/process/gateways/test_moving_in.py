@@ -403,6 +403,8 @@ def test_a_global_of_another_collation_must_be_left_out(cluster, site):
     load_a_backup(cluster, site)
     assert 'add --except "A"' in follow(cluster, site).stderr
     site.run("kill ^A(1)")
+    assert "larch kill '^A'" in follow(cluster, site, "--except", "A").stderr
+    cluster.client("kill", "^A")
     assert follow(cluster, site, "--except", "A").returncode == 0
 
 
@@ -419,6 +421,25 @@ def change_triggers(site, *lines):
 
 
 INDEX = '-commands=set -xecute="set ^INDEX($ztvalue)=1"'
+
+
+def test_a_removal_applies_after_what_its_triggers_wrote(cluster, site):
+    change_triggers(
+        site, '+^A(id=:,:) -commands=kill -name=One -xecute="set ^A(id,0,0)=1,^FAR(id)=1"',
+        '+^A(id=:) -commands=kill -name=All -xecute="kill ^A(id,1),^FAR(id,1) set ^FAR(id,1)=2"',
+        '+^B(id=:) -commands=zkill -name=Only -xecute="set ^B(id)=$ztoldval+1,^B(id,1)=1"')
+    site.run("for n=1:1:3 set ^A(n)=n,^A(n,1)=n,^B(n)=n")
+    site.run("kill ^A(1) zkill ^B(1) tstart  kill ^A(2),^A(3,1) set ^A(2,2)=2 tcommit")
+    assert follow(cluster, site, "--drop-triggers", "One,All,Only").returncode == 0
+    assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
+
+
+def test_a_move_stops_if_the_order_within_a_trigger_is_unknown(cluster, site):
+    change_triggers(site, '+^A(id=:) -commands=kill -name=Inner -xecute="set ^A(id,1)=1"',
+                    '+^B(id=:) -commands=set -name=Outer -xecute="kill ^A(id)"')
+    site.run("set ^A(1)=1,^B(1)=1")
+    assert "which took effect last" in follow(cluster, site, "--drop-triggers", "Inner,Outer").stderr
+    assert cluster.client("data", "^A(1,1)") == "0"
 
 
 def test_a_move_does_not_begin_until_every_trigger_is_named(cluster, site):
@@ -467,6 +488,22 @@ def test_the_check_reads_the_databases_that_it_is_given(site):
     assert "neither a database file" in check("--database", "plain.m").stderr
     (site.folder / "far.dat").unlink()
     assert check("--database", "site.gld").returncode == 1
+
+
+@pytest.mark.parametrize("name", ["$top/$inner/far.dat", "$whole"])
+def test_the_check_finds_a_database_as_the_engine_does(site, name):
+    change_triggers(site, f"+^FAR(:) -name=ByName {INDEX}")
+    site.environment |= {"top": str(site.folder.parent), "inner": "site", "whole": str(site.folder / "far")}
+    site.tool("mumps", "-run", "GDE", input=f"change -segment FAR -file={name}\nexit\n")
+    site.environment["gtmgbldir"] = "$top/$inner/site"
+    (site.folder / "plain.m").write_text(" quit\n")
+
+    def check():
+        return larch("gtm-check", "plain.m", env=site.environment, cwd=site.folder, check=False)
+
+    assert check().returncode == 4 and 'trigger: "ByName"' in check().stdout
+    (site.folder / "far.dat").unlink()
+    assert check().returncode == 1
 
 
 def test_no_follower_undoes_a_write_made_after_the_end(cluster, site, start_following):

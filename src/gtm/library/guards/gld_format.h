@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <cstdint>
 #include <cstdlib>
 #include <span>
@@ -16,6 +17,20 @@ namespace larch::gtm::gld {
 
 inline constexpr std::string_view kLabel = "GTCGBDUNX1";
 inline constexpr size_t kOrigin = 16;
+
+// A file's name as the engine reads it: with each $variable that is set replaced, and with an extension.
+inline std::string translated(std::string_view name, std::string_view usual_extension) {
+  const auto is_in_name = [](unsigned char each) { return std::isalnum(each) != 0 || each == '_'; };
+  std::string file;
+  while (!name.empty()) {
+    const std::string word(name.begin(), std::find_if_not(name.begin() + 1, name.end(), is_in_name));
+    const char* value = word[0] == '$' ? std::getenv(&word[1]) : nullptr;  // NOLINT(concurrency-mt-unsafe)
+    file += value != nullptr ? value : word;
+    name.remove_prefix(word.size());
+  }
+  if (file.find('.', file.rfind('/') + 1) == std::string::npos) file += usual_extension;
+  return file;
+}
 
 template <size_t Room>
 struct Text {
@@ -80,13 +95,7 @@ struct Directory {
 
   // It may begin with a variable.
   std::string file_of(const Region& region) const {
-    std::string file(at<Segment>(region.segment).front().file.view());
-    if (file.starts_with('$')) {
-      const std::string variable = file.substr(1, file.find_first_of("/:.") - 1);
-      const char* value = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
-      if (value != nullptr) file.replace(0, 1 + variable.size(), value);
-    }
-    return file;
+    return translated(at<Segment>(region.segment).front().file.view(), ".dat");
   }
 
   std::span<char> bytes;
