@@ -71,7 +71,7 @@ std::string format_locks(const Locks& locks, size_t most) {
     const auto& [name, mode, count, session, owner, age] = locks[place.second];
     std::string state = count == 0 ? "waiting" : "held";
     if (count > 1) state += " x" + std::to_string(count);
-    rows.push_back({format_reference(name), name_of(mode), state, format_age(age / 1ms),
+    rows.push_back({list_reference(name), name_of(mode), state, format_age(age / 1ms),
                     std::to_string(session.value), owner.machine, std::to_string(owner.process), owner.user,
                     owner.program, owner.label.value});
   }
@@ -82,13 +82,11 @@ std::string locks_as_json(const Locks& locks) {
   std::string text = "[";
   for (const auto& [name, mode, count, session, owner, age] : locks) {
     if (text.size() > 1) text += ',';
-    std::string reference;
-    append_reference(name.bytes, reference, Dialect::utf8_listing);
     text += fmt::format(R"({{"age_ms":{},"count":{},"label":{},"machine":{},"mode":"{}","name":{},)"
                         R"("process":{},"program":{},"session":{},"user":{}}})",
                         age / 1ms, count, json_string(owner.label.value), json_string(owner.machine),
-                        name_of(mode), json_string(reference), owner.process, json_string(owner.program),
-                        session.value, json_string(owner.user));
+                        name_of(mode), json_string(list_reference(name)), owner.process,
+                        json_string(owner.program), session.value, json_string(owner.user));
   }
   return std::move(text) + "]\n";
 }

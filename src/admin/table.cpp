@@ -9,20 +9,13 @@
 namespace larch::admin {
 namespace {
 
-// Controls would steer the terminal, and separators and marks of direction would let one cell pass for
-// others.
-bool is_shown(uint32_t code) {
-  const auto is_in = [code](uint32_t first, uint32_t last) { return code >= first && code <= last; };
-  return code >= ' ' && !is_in(0x7f, 0x9f) && !is_in(0x2028, 0x202e) && !is_in(0x2066, 0x2069) &&
-         code != 0xfffd;
-}
-
 std::string printable(std::string_view text) {
   std::string shown;
   while (!text.empty()) {
     const std::optional<utf8::Character> first = utf8::first_character(text);
     const size_t size = first ? first->size : 1;
-    shown += first && is_shown(first->code) ? text.substr(0, size) : "?";
+    if (!first) shown += fmt::format("\\x{:02X}", static_cast<uint8_t>(text.front()));
+    if (first) shown += utf8::is_shown(first->code) ? text.substr(0, size) : "?";
     text.remove_prefix(size);
   }
   return shown;

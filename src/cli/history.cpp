@@ -51,8 +51,9 @@ struct HistoryArguments : ArchiveOptions {
 
 // The label is an M literal, so that it can't pass for the rest of the line.
 std::string program_in_words(const wire::Owner& owner, const std::string& label) {
-  return fmt::format("{}[{}]{}", owner.program, owner.process,
-                     label.empty() ? "" : " for " + format_literal(label));
+  std::string words = fmt::format("{}[{}]", owner.program, owner.process);
+  if (!label.empty()) append_literal(label, words.append(" for "), Dialect::utf8_listing);
+  return words;
 }
 
 void warn_if_parted(const storage::Path& log) {
@@ -123,7 +124,7 @@ void show_changes(const HistoryArguments& arguments) {
          {"what", change.what_in_utf8}},
         {latest == time ? time : fmt::format("{}..{}", time, latest),
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
-         program_in_words(owner, owner.label.value), change.what});
+         program_in_words(owner, owner.label.value), change.what_in_utf8});
   };
   for (const recovery::Point& point :
        recovery::points_up_to(archive, stretches_asked_for(arguments, archive),
@@ -154,16 +155,11 @@ struct AccessArguments : HistoryArguments {
 
 void show_touch(const AccessArguments& arguments, const recovery::Access& access, const usage::Touch& touch) {
   const wire::Owner& owner = access.noted.owner;
-  const auto in_utf8 = [](const Key& key) {
-    std::string reference;
-    append_reference(key.bytes, reference, Dialect::utf8_listing);
-    return reference;
-  };
   const std::string time = admin::format_time(access.to);
   const char* verb = touch.is_write ? "wrote" : "read";
   std::string what =
-      fmt::format("{} {}{}", verb, touch.is_vague ? "some of " : "", format_reference(touch.first));
-  if (!touch.last.empty()) what += " through " + format_reference(touch.last);
+      fmt::format("{} {}{}", verb, touch.is_vague ? "some of " : "", list_reference(touch.first));
+  if (!touch.last.empty()) what += " through " + list_reference(touch.last);
   arguments.print(
       {{"time", time},
        {"earliest", admin::format_time(access.from)},
@@ -174,8 +170,8 @@ void show_touch(const AccessArguments& arguments, const recovery::Access& access
        {"program", owner.program},
        {"label", touch.label},
        {"what", verb},
-       {"first", in_utf8(touch.first)},
-       {"last", in_utf8(touch.last.empty() ? touch.first : touch.last)},
+       {"first", list_reference(touch.first)},
+       {"last", list_reference(touch.last.empty() ? touch.first : touch.last)},
        {"exact", !touch.is_vague}},
       {time, fmt::format("{}@{}", owner.user, owner.machine), program_in_words(owner, touch.label), what});
 }

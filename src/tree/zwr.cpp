@@ -26,6 +26,7 @@ size_t printable_size(std::string_view text, Dialect dialect) {
   const auto character = utf8::first_character(text);
   if (!character) return 0;
   const uint32_t code = character->code;
+  if (dialect == Dialect::utf8_listing && !utf8::is_shown(code)) return 0;
   const bool ends_line = code == 0x2028 || code == 0x2029;
   // GT.M refuses Unicode's noncharacters.
   const bool reserved = (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe;
@@ -82,6 +83,12 @@ std::string format_reference(const Key& key) {
 std::string format_literal(std::string_view bytes) {
   std::string text;
   append_literal(bytes, text, Dialect::source);
+  return text;
+}
+
+std::string list_reference(const Key& key) {
+  std::string text;
+  append_reference(key.bytes, text, Dialect::utf8_listing);
   return text;
 }
 

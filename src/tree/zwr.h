@@ -15,6 +15,7 @@ std::string parse_literal(std::string_view text);
 
 std::string format_reference(const Key& key);        // Also for lock names. The empty key gives "".
 std::string format_literal(std::string_view bytes);  // Canonical numbers are bare.
+std::string list_reference(const Key& key);          // For tables and JSON: in Dialect::utf8_listing.
 
 enum class Dialect {
   source,         // As in an M program, where a bare 007 is the number 7.

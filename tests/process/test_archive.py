@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -193,6 +194,19 @@ for value, commits in ("kept", True), ("refused", False):
         db["A"].update(dict.fromkeys(range(10_000), value))
         block.expect_exists(("NOTHING",), not commits)
 """
+
+
+def test_what_history_prints_stores_the_same_bytes_again(cluster, archiver):
+    names = [b"Jos\xe9", b"Jos\xe8", "\u00c9mile".encode(), "\u202eelimE".encode()]
+    texts = ["$zch(" + ",".join(map(str, name)) + ")" for name in names]
+    cluster.client("load", "--no-header", "-", input="".join(f"^N({text})={text}\n" for text in texts))
+    archiver.catch_up()
+    before = cluster.client("extract", "--charset", "UTF-8").splitlines()[2:]
+    lines = re.findall(r"  set (.*)", larch("history", "^N", "--from", archiver.backups).stdout)
+    assert len(lines) == len(names) and any('"\u00c9mile"' in line for line in lines)
+    cluster.client("kill", "^N")
+    cluster.client("load", "--no-header", "--charset", "M", "-", input="\n".join(lines) + "\n")
+    assert cluster.client("extract", "--charset", "UTF-8").splitlines()[2:] == before
 
 
 def test_history_lists_the_parts_of_a_transaction_only_if_it_committed(cluster, archiver):
