@@ -39,6 +39,7 @@ struct Agent {
 struct Audit {
   std::vector<Key> charts;  // Each child of these is one.
   std::optional<std::chrono::days> keep;
+  bool operator==(const Audit&) const = default;
 };
 
 struct Config {

@@ -207,6 +207,14 @@ Config read_config(const fs::path& file, const toml::table& table) {
   return config;
 }
 
+toml::table to_table(const Audit& audit) {
+  toml::array charts;
+  for (const Key& root : audit.charts) charts.push_back(list_reference(root));
+  toml::table table{{"charts", charts}};
+  if (audit.keep) table.insert("keep_days", audit.keep->count());
+  return table;
+}
+
 std::string size_text(uint64_t bytes) {
   return bytes % (1 << 20) == 0 ? fmt::format("{}MiB", bytes >> 20) : fmt::format("{}B", bytes);
 }
@@ -255,6 +263,7 @@ std::string to_toml(const Config& config) {
                     {"agent", to_table(config.agent)}};
   if (config.memory_bytes != 0) table.insert("memory", size_text(config.memory_bytes));
   if (!config.preferred_site.empty()) table.insert("preferred_site", config.preferred_site);
+  if (config.audit != Audit{}) table.insert("audit", to_table(config.audit));
   if (config.require_encryption) table.insert("require_encryption", true);
   if (config.packet_budget != 0) table.insert("packet_budget", int64_t{config.packet_budget});
   if (!config.witness.empty() && config.witness != default_witness_folder()) {

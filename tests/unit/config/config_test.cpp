@@ -62,6 +62,7 @@ TEST(Config, WhatIsWrittenReadsBack) {
   config.memory_bytes = parse_size("3GiB");
   config.packet_budget = 20'000;
   config.require_encryption = true;
+  config.audit = {{Key::of("PAT"), Key::of("LAB", "Jos\xe9")}, std::chrono::days(30)};
   config.agent = {.socket = "/a'b", .socket_mode = 0600, .cache_bytes = 0, .omi_port = 7};
   const Config copy = parse(to_toml(config), "/elsewhere/larch.toml");
   EXPECT_EQ(copy.certificates, config.certificates);
@@ -69,6 +70,7 @@ TEST(Config, WhatIsWrittenReadsBack) {
   EXPECT_EQ(copy.packet_budget, 20'000);
   EXPECT_TRUE(copy.require_encryption);
   EXPECT_EQ(copy.agent.omi_port, 7);
+  EXPECT_EQ(copy.audit, config.audit);
   EXPECT_EQ(to_toml(copy), to_toml(config));
 }
 
