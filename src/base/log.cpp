@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/file.h"
 #include "base/time.h"
 
 namespace larch::log {
@@ -28,13 +29,7 @@ std::string line_of(Level level, std::string_view words) {
 }
 
 // Not through stdio, whose lock a stalled write would keep from `exit`.
-void put(std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t count = ::write(STDERR_FILENO, text.data(), text.size());
-    if (count < 0 && errno != EINTR) return;
-    text.remove_prefix(std::max<ssize_t>(count, 0));
-  }
-}
+void put(std::string_view text) { write_all(STDERR_FILENO, text); }
 
 // A caller waits briefly for its line, so that a crash loses none. Once one has waited in vain, no other
 // waits until the writer has caught up.

@@ -1,10 +1,14 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <ext/stdio_sync_filebuf.h>
+#include <iostream>
 #include <regex>
 #include <system_error>
 
+#include "base/file.h"
 #include "cli/subcommand.h"
 
 namespace larch::cli {
@@ -48,7 +52,19 @@ void read_integers_as_decimal(CLI::App& command) {
   for (CLI::App* below : command.get_subcommands({})) read_integers_as_decimal(*below);
 }
 
+// The C library takes a full pipe that doesn't block for an error.
+void have_output_wait_for_its_reader() {
+  if (isatty(STDOUT_FILENO) != 0) return;
+  const auto write = [](void* /*cookie*/, const char* bytes, size_t size) {
+    return write_all(STDOUT_FILENO, {bytes, size}) ? static_cast<ssize_t>(size) : 0;
+  };
+  stdout = fopencookie(nullptr, "w", {.write = write});
+  static auto* const kBuffer = new __gnu_cxx::stdio_sync_filebuf<char>(stdout);
+  std::cout.rdbuf(kBuffer);
+}
+
 int run(int argc, char** argv) {
+  have_output_wait_for_its_reader();
   CLI::App larch("Larch: a replicated database of M globals.", "larch");
   larch.set_version_flag("--version", LARCH_VERSION);
   larch.require_subcommand(1);
