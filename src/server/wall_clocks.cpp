@@ -17,6 +17,7 @@ constexpr auto kRemeasureAfter = 5s;
 constexpr auto kForgetAfter = 5min;
 constexpr auto kClockComplaintPeriod = 1min;
 constexpr auto kLookAtLogPeriod = 500ms;
+constexpr auto kLongestCommit = 500ms;  // From an entry's stamp until a follower hears that it has committed.
 
 template <class T>
 using OneForEachVoter = absl::InlinedVector<T, 5>;
@@ -101,10 +102,20 @@ std::optional<state::Stamp> WallClocks::stamp(std::span<const ServerId> voters, 
   // A quorum says that it is no earlier than the one, and a quorum that it is no later than the other.
   quorum = std::min(quorum, clocks.size());
   const auto [earliest, latest] = std::minmax(clocks[clocks.size() - quorum], clocks[quorum - 1]);
-  const state::Stamp stamp = latest - earliest <= kTolerance ? state::Stamp{std::clamp(own, earliest, latest)}
-                                                             : state::Stamp{earliest, latest - earliest};
+  state::Stamp stamp{earliest, latest - earliest};
+  if (stamp.doubt <= kTolerance) {
+    stamp = {std::clamp(own, earliest, latest)};
+  } else if (is_borne_out(after, earliest) != is_borne_out(after, latest)) {
+    stamp = {is_borne_out(after, earliest) ? earliest : latest};
+  }
   complain(after, own, stamp);
   return stamp;
+}
+
+bool WallClocks::is_borne_out(Time steady, Time clock) const {
+  if (!logged_offset_) return false;
+  const Time logged = steady + *logged_offset_;
+  return clock >= logged - kTolerance && clock <= logged + kLongestCommit;
 }
 
 void WallClocks::complain(Time steady, Time own, const state::Stamp& stamp) {

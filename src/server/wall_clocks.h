@@ -23,9 +23,10 @@ class WallClocks {
   std::optional<wire::ClockReading> reading_for(ServerId peer);
   void on_reading(ServerId peer, const wire::ClockReading& reading);
 
-  // The middle clock of the voters. If some are unknown and the rest disagree, the span in which it must lie.
+  // The middle clock of the voters. If some are unknown and the rest disagree, the one that the log bears
+  // out, or else the span in which it must lie.
   std::optional<state::Stamp> stamp_as_leader(const consensus::Membership& membership);
-  // A follower hears only its leader, so if the two disagree it can't tell which is right.
+  // The same, but a follower hears only its leader.
   std::optional<state::Stamp> stamp_as_follower(ServerId leader);
   // False if that stamp would rest on this server's clock alone, as when it has given up on its leader.
   bool can_stamp_as_follower(ServerId leader) const;
@@ -52,6 +53,7 @@ class WallClocks {
   Time steady() const;
   const Offset* recent_offset(ServerId peer, Time now) const;
   std::optional<state::Stamp> stamp(std::span<const ServerId> voters, size_t quorum);
+  bool is_borne_out(Time steady, Time clock) const;  // By the log's last sure stamp.
   void complain(Time steady, Time own, const state::Stamp& stamp);
 
   const ServerId self_;

@@ -5,6 +5,8 @@
 #include <array>
 #include <deque>
 
+#include "state/entry.h"
+
 namespace larch::server {
 namespace {
 
@@ -110,6 +112,23 @@ TEST_F(WallClocksTest, AFollowerThatDisagreesWithItsLeaderDoubtsBoth) {
     exchange({1});
     expect_doubt(clocks_[1].stamp_as_follower(id(0)).value());
   }
+}
+
+TEST_F(WallClocksTest, UnlessTheLogBearsOneOut) {
+  const state::Entry sure{.inputs = {{{}, state::Note{state::Stamp{true_time}}}}};
+  true_time += 3ms;
+  clocks_[1].on_committed({.payload = consensus::Payload(codec::encode(sure))});
+  for (const size_t wrong : {0, 1}) {
+    for (const WallTime error : {WallTime(1h), WallTime(-1h), WallTime(2s), WallTime(-1s)}) {
+      ahead = {};
+      ahead[wrong] = error;
+      exchange({1});
+      expect_sure(clocks_[1].stamp_as_follower(id(0)).value(), 3ms);
+    }
+  }
+  ahead = {-1h, 1h};
+  exchange({1});
+  expect_doubt(clocks_[1].stamp_as_follower(id(0)).value());
 }
 
 TEST_F(WallClocksTest, AFollowerDatesNothingByItsOwnClockAlone) {
