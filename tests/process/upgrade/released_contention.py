@@ -45,7 +45,8 @@ def work(seed):
 threads = [threading.Thread(target=work, args=[seed]) for seed in range(8)]
 [thread.start() for thread in threads]
 [thread.join() for thread in threads]
-assert min(seen["timeout"], seen["Deadlock"], seen["ConditionFailed"] + seen["Conflict"]) > 0, seen
+timeouts = seen["timeout"] + seen["LockTimeout"]
+assert min(timeouts, seen["Deadlock"], seen["ConditionFailed"] + seen["Conflict"]) > 0, seen
 print("ready", flush=True)
 input()
 """

@@ -68,7 +68,7 @@ def test_so_does_a_lock_with_a_timeout(mixed, times_out_first):
 
 @pytest.mark.next_release
 @pytest.mark.parametrize("old", ["servers", "sender's agent", "job's agent", "job"])
-def test_a_signal_that_could_be_lost_is_refused(make_cluster, folder, capfd, old):
+def test_a_signal_reaches_its_job(make_cluster, folder, old):
     def program(part):
         return OLD if part == old else LARCH
 
@@ -82,6 +82,7 @@ def test_a_signal_that_could_be_lost_is_refused(make_cluster, folder, capfd, old
     cluster = make_cluster(agents=2, program=program("servers"))
     with contextlib.ExitStack() as stack:
         sender, job = map(start, ["sender", "job"], cluster.agents)
-        number = job.run("write $job")
-        assert sender.run(f"write $zsigproc({number},15),$zsigproc({number},0)") == "10"
-        assert ("too old to take" if "job" in old else "too old for this call") in capfd.readouterr().err
+        number = job.run('set $zinterrupt="set ^Told=1" write $job')
+        assert sender.run(f"write $zsigproc({number},10)") == "0"
+        job.start("for  quit:$data(^Told)  hang .05")
+        assert job.result() == ""

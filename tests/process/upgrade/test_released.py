@@ -1,4 +1,4 @@
-"""The data folders, backups and archives that releases 0.5.0 to 0.9.0 wrote open whole."""
+"""The data folders, backups and archives that releases 0.5.0 to 0.10.0 wrote open whole."""
 
 import shutil
 import socket
@@ -10,11 +10,13 @@ import released_archive
 import released_contention
 import released_parts
 import released_rights
+import released_stamps
 from archiving import Archiver
 from cluster import Cluster, larch, wait_for
 
 pytestmark = pytest.mark.sanitized
-CONTENDED = [released_contention.FIXTURE, released_rights.FIXTURE, released_parts.FIXTURE]
+CONTENDED = [released_contention.FIXTURE, released_rights.FIXTURE, released_parts.FIXTURE,
+             released_stamps.FIXTURE]
 each_contended = pytest.mark.parametrize("fixture", CONTENDED, ids=lambda path: path.name)
 
 
@@ -141,3 +143,12 @@ def test_their_archive_restores_to_the_same(folder, start, fixture):
     facts = released.unpack(fixture, folder)
     larch("restore", folder / "backups", "--check")
     assert released_contention.tree_of(start(restore(folder, "--at", "latest"))) == facts["tree"]
+
+
+def test_an_encrypted_folder_opens_and_takes_a_new_key(folder):
+    released.unpack(released_stamps.FIXTURE, folder)
+    backups, new = folder / "encrypted", folder / "new.key"
+    new.write_text("f" * 64)
+    larch("backup", backups, "--key-file", released_stamps.key_in(folder), "--new-key-file", new)
+    extract = larch("extract", "--from", backups, "--key-file", new).stdout
+    assert extract.splitlines()[2:] == [released_stamps.SECRET_NODE]

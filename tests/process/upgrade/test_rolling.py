@@ -264,27 +264,23 @@ def test_a_loaded_cluster_of_the_last_release_goes_to_this_one_and_back(make_clu
 
 
 @pytest.mark.next_release
-def test_a_standby_of_the_last_release_gets_its_tiebreaker_with_no_outage(make_cluster, folder):
+def test_a_standby_of_the_last_release_is_upgraded_with_no_outage_and_promoted(make_cluster, folder):
     last, this = Release(RELEASED_BUILD, folder / "last"), Release(BUILD, folder / "this")
     cluster = make_cluster(options=["--standby"], program=last.program)
     servers = list(cluster.servers.values())
-    add = ["member", "add", 7, "--role", "tiebreaker", "--site", "third"]
     with lock_holder(cluster, "^HELD") as (_, session):
-        for server in servers:
-            Site.restart(server, this)
-            cluster.admin("status", "--wait", 60, "--all")
-        assert "Confirm the upgrade, and add one" in cluster.admin("status").stdout
-        cluster.start_newcomer(7)
-        assert "--confirm" in cluster.admin(*add, check=False).stderr
+        for step, release in enumerate([this, last, this], 1):
+            for server in servers:
+                Site.restart(server, release)
+                cluster.admin("status", "--wait", 60, "--all")
+            assert cluster.client("incr", "^N") == str(step)
         assert "now in format" in confirm(cluster, this).stdout
-        assert cluster.client("incr", "^N") == "1"
-        assert "no tiebreaker" not in cluster.admin(*add).stdout
         cluster.admin("status", "--wait", 60, "--all")
         assert [lock["session"] for lock in cluster.listing("locks", "^HELD")] == [session]
     for server in servers[:3]:
         server.kill()
     cluster.admin("promote", "--yes")
-    assert cluster.client("incr", "^N") == "2"
+    assert cluster.client("incr", "^N") == "4"
 
 
 @pytest.mark.next_release
@@ -369,9 +365,9 @@ def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(mak
     assert "format 10" in restore("refused", old, "--at", "latest").stderr
     assert restore("by-old", old, "--at", before).returncode == 0
     assert restore("by-new", new, "--at", before).returncode == 0
-    assert "format 6" in (folder / "by-new" / "server-1" / "identity").read_text()
+    assert "format 7" in (folder / "by-new" / "server-1" / "identity").read_text()
     assert restore("latest", new, "--at", "latest").returncode == 0
-    assert "format 7" in (folder / "latest" / "server-1" / "identity").read_text()
+    assert "format 8" in (folder / "latest" / "server-1" / "identity").read_text()
     assert MARK + "!" in archiver.recover("^SHOUT", "--at", "latest", program=new.program).stdout
 
     late = cluster.start_newcomer(5)
