@@ -159,7 +159,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     const std::string why = gatekeeper_.certificate_of(connection) +
                             (role ? " has a role that does not permit that" : " is not a member");
     if (role && call != nullptr)
-      return transport_.send(connection, wire::AdminReply{call->tag, Status::denied, why});
+      transport_.send(connection, wire::AdminReply{call->tag, Status::denied, why});
     turn_away(now, connection, why);
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::PeerHello, wire::Unreachable,
