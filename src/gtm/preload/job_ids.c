@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <limits.h>
 #include <signal.h>
 #include <stdint.h>
@@ -73,31 +74,78 @@ __attribute__((visibility("default"))) int kill(pid_t pid, int sig) {
 static const char kProc[] = "/proc/";
 enum { kNumberAt = sizeof kProc - 1, kRestAt = kNumberAt + kDigits };
 
+static int is_job_path(const char* path) {
+  return path != NULL && strncmp(path, kProc, kNumberAt) == 0 &&
+         strspn(path + kNumberAt, "0123456789") == kDigits && (path[kRestAt] == 0 || path[kRestAt] == '/');
+}
+
+// The same with the process's id, in `real`. Or as it was, if that is no job of this machine.
+static const char* true_path(const char* path, char real[PATH_MAX]) {
+  const pid_t id = is_job_path(path) ? process_of((pid_t)strtol(path + kNumberAt, NULL, 10)) : 0;
+  return id != 0 && snprintf(real, PATH_MAX, "%s%d%s", kProc, id, path + kRestAt) < PATH_MAX ? real : path;
+}
+
+// What was found by that true path, with the job's number again. Null if it lies elsewhere. Free it.
+static char* job_path(const char* found, const char* path, const char* real) {
+  const size_t folder = kNumberAt + strcspn(real + kNumberAt, "/");
+  if (real == path || strncmp(found, real, folder) != 0 || (found[folder] != 0 && found[folder] != '/'))
+    return NULL;
+  char* named = NULL;
+  return asprintf(&named, "%.*s%s", kRestAt, path, found + folder) < 0 ? NULL : named;
+}
+
 // Apart, so that other calls need no room on their stack.
-__attribute__((noinline)) static intptr_t call_for_job(Function* next, intptr_t* words, intptr_t* place) {
-  const char* path = *(const char**)place;
-  const pid_t id = process_of((pid_t)strtol(path + kNumberAt, NULL, 10));
-  char real[PATH_MAX];
-  if (id != 0 && snprintf(real, sizeof real, "%s%d%s", kProc, id, path + kRestAt) < PATH_MAX)
-    *place = (intptr_t)real;
+__attribute__((noinline)) static intptr_t call_for_job(Function* next, intptr_t* words, int first, int last) {
+  char real[2][PATH_MAX];
+  words[first] = (intptr_t)true_path(*(const char**)&words[first], real[0]);
+  words[last] = (intptr_t)true_path(*(const char**)&words[last], real[1]);
   return next(words[0], words[1], words[2], words[3], words[4]);
 }
 
-static intptr_t call(Function* next, intptr_t* words, int place) {
-  const char* path = *(const char**)&words[place];
-  if (path != NULL && strncmp(path, kProc, kNumberAt) == 0 &&
-      strspn(path + kNumberAt, "0123456789") == kDigits && (path[kRestAt] == 0 || path[kRestAt] == '/'))
-    return call_for_job(next, words, &words[place]);
+static intptr_t call(Function* next, intptr_t* words, int first, int last) {
+  if (is_job_path(*(const char**)&words[first]) || is_job_path(*(const char**)&words[last]))
+    return call_for_job(next, words, first, last);
   return next(words[0], words[1], words[2], words[3], words[4]);
 }
 
-// Stands in for a function of the C library that has a path at that place among its arguments.
-#define TAKES_PATH(name, place)                                                     \
+static intptr_t call_glob(Function* next, intptr_t* words) {
+  char buffer[PATH_MAX];
+  const char* pattern = *(const char**)&words[0];
+  const char* real = true_path(pattern, buffer);
+  const intptr_t outcome = next((intptr_t)real, words[1], words[2], words[3], 0);
+  const glob_t* found = *(glob_t**)&words[3];
+  for (size_t at = 0; (int)outcome == 0 && at < found->gl_pathc; ++at) {
+    char** each = &found->gl_pathv[at + ((words[1] & GLOB_DOOFFS) != 0 ? found->gl_offs : 0)];
+    char* named = job_path(*each, pattern, real);
+    if (named == NULL) continue;
+    free(*each);
+    *each = named;
+  }
+  return outcome;
+}
+
+static intptr_t call_realpath(Function* next, intptr_t* words) {
+  char buffer[PATH_MAX];
+  const char* path = *(const char**)&words[0];
+  const char* real = true_path(path, buffer);
+  words[0] = next((intptr_t)real, words[1], words[2], 0, 0);
+  char* found = *(char**)&words[0];
+  char* named = found != NULL ? job_path(found, path, real) : NULL;
+  if (named == NULL) return words[0];
+  if (words[1] != 0) (void)snprintf(found, PATH_MAX, "%s", named);
+  free(words[1] != 0 ? named : found);
+  return words[1] != 0 ? words[0] : (intptr_t)named;
+}
+
+// Stands in for a function of the C library.
+#define STAND_IN(name, how, ...)                                                    \
   NEXT(name)                                                                        \
   __attribute__((visibility("default"))) Function own_##name __asm__(#name);        \
   intptr_t own_##name(intptr_t a, intptr_t b, intptr_t c, intptr_t d, intptr_t e) { \
-    return call(next_##name(), (intptr_t[]){a, b, c, d, e}, place);                 \
+    return how(next_##name(), (intptr_t[]){a, b, c, d, e}, ##__VA_ARGS__);          \
   }
+// It has a path at that place among its arguments.
+#define TAKES_PATH(name, place) STAND_IN(name, call, place, place)
 
 // clang-format off
 TAKES_PATH(open, 0) TAKES_PATH(open64, 0) TAKES_PATH(__open_2, 0) TAKES_PATH(__open64_2, 0)
@@ -106,3 +154,11 @@ TAKES_PATH(stat, 0) TAKES_PATH(stat64, 0) TAKES_PATH(lstat, 0) TAKES_PATH(lstat6
 TAKES_PATH(fstatat, 1) TAKES_PATH(fstatat64, 1) TAKES_PATH(statx, 1)
 TAKES_PATH(access, 0) TAKES_PATH(faccessat, 1) TAKES_PATH(getxattr, 0) TAKES_PATH(lgetxattr, 0)
 TAKES_PATH(opendir, 0) TAKES_PATH(chdir, 0) TAKES_PATH(readlink, 0) TAKES_PATH(readlinkat, 1)
+TAKES_PATH(creat, 0) TAKES_PATH(creat64, 0) TAKES_PATH(freopen, 0) TAKES_PATH(freopen64, 0)
+TAKES_PATH(eaccess, 0) TAKES_PATH(euidaccess, 0) TAKES_PATH(scandir, 0) TAKES_PATH(scandir64, 0)
+TAKES_PATH(statfs, 0) TAKES_PATH(statfs64, 0) TAKES_PATH(statvfs, 0) TAKES_PATH(statvfs64, 0)
+TAKES_PATH(chmod, 0) TAKES_PATH(chown, 0) TAKES_PATH(mknod, 0) TAKES_PATH(mkdir, 0)
+TAKES_PATH(unlink, 0) TAKES_PATH(unlinkat, 1) TAKES_PATH(execve, 0)
+STAND_IN(link, call, 0, 1) STAND_IN(rename, call, 0, 1)
+STAND_IN(glob, call_glob) STAND_IN(glob64, call_glob)
+STAND_IN(realpath, call_realpath) STAND_IN(__realpath_chk, call_realpath)

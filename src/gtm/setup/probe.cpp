@@ -26,6 +26,8 @@ symbol: void larch_probe_symbol(I:gtm_long_t)
 region: void larch_probe_region(I:gtm_char_t*)
 next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
+merge: void larch_probe_merge(I:gtm_long_t)
+splice: void larch_probe_splice(I:gtm_long_t)
 codes: gtm_long_t larch_probe_codes()
 api: void larch_probe_api()
 counters: void larch_probe_counters(I:gtm_char_t*)
@@ -110,6 +112,10 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("- !job call_out") job probe do &probe.next("")
  do &probe.next("- !control call_out") write /wait do &probe.next("")
  do &probe.next("- - - merge call_out") merge b=a do &probe.next("")
+ for i=1:1:2 do &probe.merge(0) merge b=a do &probe.merge(1) merge b=^A
+ do &probe.splice(3) set $piece(b,"a",777)=i do &probe.splice(3) set $zpiece(b,"a",777)=i
+ do &probe.splice(4) set $piece(b,"ab",776,777)=i do &probe.splice(4) set $zpiece(b,"ab",776,777)=i
+ do &probe.splice(3) set $extract(b,776,777)=i do &probe.splice(3) set $zextract(b,776,777)=i
  if $&probe.codes() for i="encode","decode" do
  . xecute "do &probe.next(""- !- !- !"_i_" call_out"") zy"_i_" b=a do &probe.next("""")"
  do &probe.next("- data call_out") set i=$data(^A) do &probe.next("")

@@ -30,7 +30,8 @@ std::vector<std::string> split(const std::string& list) {
 auto lists_of(auto& layout) {
   return std::array{&layout.restarting,          &layout.reference_calls, &layout.opening_calls,
                     &layout.api_lock_calls,      &layout.api_begin_calls, &layout.api_commit_calls,
-                    &layout.api_roll_back_calls, &layout.commit_calls,    &layout.roll_back_calls};
+                    &layout.api_roll_back_calls, &layout.commit_calls,    &layout.roll_back_calls,
+                    &layout.splices_of_five,     &layout.splices_of_six};
 }
 
 void for_each_number(auto& layout, const auto& visit) {
@@ -67,6 +68,7 @@ void for_each_number(auto& layout, const auto& visit) {
                        &layout.error_code,
                        &layout.error_frame,
                        &layout.file_changes,
+                       &layout.merge_operands,
                        &layout.zshow_writer,
                        &layout.zshow_line_end})
     visit(*offset);

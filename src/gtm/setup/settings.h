@@ -82,6 +82,10 @@ inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
     Operation::open, Operation::close, Operation::job,         Operation::control};
 
+// The engine's note of a MERGE's operands.
+inline constexpr int kVariableFromVariable = 5;
+inline constexpr int kVariableFromGlobal = 9;
+
 // What ^%PEEKBYNAME answers for Larch's regions.
 struct PeekedField {
   std::string_view name;
@@ -110,6 +114,9 @@ struct Layout {
   size_t local_locks = 0;          // The head of the list of locks in local regions.
   uint32_t no_timeout = 0;         // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
+  // The entries of SET $PIECE and SET $EXTRACT, by their count of arguments.
+  std::vector<size_t> splices_of_five, splices_of_six;
+  size_t merge_operands = 0;       // Such as kVariableFromGlobal. 0 if none was found.
   std::vector<size_t> restarting;  // The functions in which MERGE and the two ZWRITEs look for an event.
   size_t serve_event = 0;          // The function that serves one.
   size_t frame = 0;                // Points to the present frame of M's own stack.

@@ -233,3 +233,23 @@ def test_peekbyname_counts_this_machines_jobs_and_gives_the_limits(either, far):
 
 def test_gbldef_refuses_to_change_a_collation(gtm):
     assert gtm.mumps().run('write $$set^%GBLDEF("^A",1,0),$$kill^%GBLDEF("^A"),$$get^%GBLDEF("^A")') == "000"
+
+
+def test_zsearch_and_zparse_find_a_live_job_by_its_number(gtm, theirs):
+    other, m = theirs.mumps(), gtm.mumps()
+    folder = "/proc/" + other.run("write $job")
+    for path in folder, folder + "/comm":
+        assert m.run(f'write $zsearch(""),$zsearch("{path}")') == path
+    assert m.run(f'write $zparse("{folder}/comm")') == folder + "/comm"
+    other.halt()
+    assert m.run(f'write $zsearch(""),$zsearch("{folder}"),$zsearch(""),$zsearch("{folder}/comm")') == ""
+
+
+def test_so_does_any_other_use_of_a_path_on_its_machine(gtm):
+    m = gtm.mumps()
+    folder = "/proc/" + m.run("write $job")
+    assert m.run(f'write $zsearch("{folder}/fd/*")') == folder + "/fd/0"
+    m.run(f'set f="{folder}/cwd/old" open f:newversion close f:rename="{folder}/cwd/new"')
+    assert (gtm.folder / "new").exists()
+    m.run(f'set f="{folder}/cwd/new" open f close f:delete set $zdirectory="{folder}/cwd"')
+    assert not (gtm.folder / "new").exists()

@@ -1,8 +1,10 @@
-"""M's own MERGE, which GT.M makes of single reads and sets."""
+"""M's own MERGE, SET $PIECE and SET $EXTRACT, which GT.M makes of single reads and sets."""
 
 import pytest
 
 from cluster import wait_for
+from test_gtm_library import UTF8
+from test_rights import limit
 
 
 @pytest.fixture
@@ -28,7 +30,7 @@ def test_on_a_local_file_it_leaves_a_part(make_directory):
     assert m.run("write $data(^ORD)") == "10"
 
 
-@pytest.mark.parametrize("source, nodes", [("^NEW", 10000), ("new", 4096)])
+@pytest.mark.parametrize("source, nodes", [("^NEW", 10000), ("new", 4096), ("new", 20000)])
 def test_a_process_that_is_killed_in_a_merge_leaves_no_part_of_a_copy(cluster, gtm, source, nodes):
     m, reader = gtm.mumps(), gtm.mumps()
     m.run(f"for i=1:1:{nodes} set new(i)=i merge:i={nodes} {source}=new")
@@ -95,4 +97,59 @@ def test_a_merge_copies_something_of_a_source_that_is_never_empty(gtm, destinati
         return seen >= {"1", "10"}
 
     wait_for(has_seen_enough)
-    assert seen <= ({"1", "10"} if destination == "^COPY" else {"1", "10", "11"})  # That one is many reads.
+    assert seen == {"1", "10"}
+
+
+@pytest.mark.parametrize("start", ["", "tstart () "])
+@pytest.mark.parametrize("source", ["^NEW", "new"])
+def test_a_large_merge_that_fails_at_its_last_node_leaves_nothing(gtm, start, source):
+    m = gtm.mumps()
+    m.run(f'set long=$justify("",600),new(9999,long)=1 for i=1:1:5000 set new(i)=i merge:i=5000 {source}=new')
+    said = m.run(f'{start}set ^BEFORE=1 do try^driver("merge ^ORD(long)={source}") tcommit:$tlevel')
+    assert said.startswith("error") and m.run("write $data(^BEFORE),$data(^ORD)") == "10"
+
+
+@pytest.mark.parametrize("start", ["", "tstart () "])
+@pytest.mark.parametrize("source", ["^NEW(1)", "^NEW(2)", "new(2)"])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
+def test_a_merge_that_is_refused_leaves_nothing(cluster, make_directory, options, start, source):
+    make_directory(agent=1).mumps().run('set (^NEW(1,"lab"),^NEW(2,"lab"),^NEW(2,"orders"))=1')
+    limit(cluster, "--read", "all", "--write", '^ORD(7,"lab")')
+    m = make_directory(*options).mumps()
+    m.run("merge new=^NEW")
+    assert "DENIED" in m.run(f'{start}do try^driver("merge ^ORD(7)={source}") tcommit:$tlevel')
+    assert m.run("write $data(^ORD)") == "0"
+
+
+@pytest.mark.parametrize("nodes", [20, 40000])
+def test_a_merge_into_a_variable_is_of_one_instant(gtm, make_directory, nodes):
+    m, writer = gtm.mumps(), make_directory(agent=1).mumps()
+    writer.run(f"for i=1:1:{nodes} set new(i)=0 merge:i={nodes} ^LAB=new")
+    writer.start(f"for n=1:1 tstart () set (^LAB(1),^LAB({nodes}))=n tcommit  hang .001")
+    seen = set()
+    while len(seen) < 10:
+        first, last = m.run(f'kill copy merge copy=^LAB write copy(1)," ",copy({nodes})').split()
+        assert first == last
+        seen.add(first)
+
+
+@pytest.mark.parametrize("variables", [{}, UTF8], ids=["M", "UTF-8"])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
+def test_no_splice_of_a_node_undoes_anothers(make_directory, options, variables):
+    parts = ['$piece(^A,"^",{})', '$piece(^B,"ab",{0},{0})', '$extract(^C,{})', '$piece(@name,"^",{})',
+             '$zpiece(^E,"^",{})', '$zextract(^F,{})']
+    jobs = [make_directory(*options, agent=agent, **variables).mumps() for agent in (0, 1)]
+    for m in jobs:
+        m.run('set name="^D",(^A,^B,^C,^D,^E,^F)=""')
+    for part in parts:
+        for place, m in enumerate(jobs, 1):
+            own = part.format(place)
+            m.start(f"for i=1:1:60 write:i>1&({own}'=(i-1#10)) i set {own}=i#10 hang .001")
+        assert [m.result() for m in jobs] == ["", ""], part
+
+
+def test_a_splice_of_a_variable_is_no_splice_of_the_node_that_it_came_from(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    assert m.run('set ^A="a^b",x=^A write ! read go set $piece(x,"^",2)=1,^A=x write ^A') == ""
+    other.run('set ^A="c^d"')
+    assert m.run("") == "a^1"

@@ -33,9 +33,9 @@ bool Interpreter::has_changed_file() const {
   return false;
 }
 
-void Interpreter::before(Operation operation, Hook hook) const {
-  void*& entry = variable<void*>(layout_.operations[static_cast<size_t>(operation)]);
-  entry = detour(entry, std::move(hook));
+void Interpreter::before_entry(size_t entry, Hook hook) const {
+  void*& code = variable<void*>(entry);
+  code = detour(code, std::move(hook));
 }
 
 }  // namespace larch::gtm

@@ -36,6 +36,10 @@ class Interpreter {
   uintptr_t frame() const { return variable<uintptr_t>(layout_.frame); }  // In M's stack, which grows down.
   int level() const;                                                      // $ZLEVEL
   int error_code() const { return variable<int>(layout_.error_code); }
+  // Only as a MERGE begins.
+  bool merges_into_variable() const {
+    return layout_.merge_operands != 0 && variable<int>(layout_.merge_operands) == kVariableFromGlobal;
+  }
   Value& job() const { return variable<Value>(layout_.job); }
   const SymbolTable& symbols() const {
     return *reinterpret_cast<SymbolTable*>(variable<char*>(layout_.symbols) + layout_.symbol_table);
@@ -49,7 +53,10 @@ class Interpreter {
     return reinterpret_cast<Code*>(originals_[static_cast<size_t>(operation)]);
   }
   // Runs the hook whenever M code is about to do that, and before any hook that it had already.
-  void before(Operation operation, Hook hook) const;
+  void before(Operation operation, Hook hook) const {
+    before_entry(layout_.operations[static_cast<size_t>(operation)], std::move(hook));
+  }
+  void before_entry(size_t entry, Hook hook) const;  // The same, by its place in the table.
   // Has M code call the replacement instead. Returns what it called, with its hooks.
   template <class Code>
   Code* replace(Operation operation, Code* replacement) const {

@@ -38,7 +38,7 @@ struct Probe {
     frame = used_files = error_frame = local_locks;
     for (size_t offset = 0; offset + sizeof(uint32_t) <= variables.size(); offset += sizeof(uint32_t))
       tries.push_back(offset);
-    restart_count = error_code = tries;
+    restart_count = error_code = merge_operands = tries;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -77,6 +77,10 @@ struct Probe {
   std::optional<std::vector<std::pair<size_t, size_t>>>
       file_changes;                                               // Each list, with a place in its records.
   std::optional<std::vector<std::pair<size_t, size_t>>> symbols;  // As in Layout, with the table's place.
+  Offsets merge_operands;
+  std::optional<int> next_merge;      // What those are about to be.
+  std::optional<size_t> next_splice;  // The argument that is about to be its last position.
+  std::map<size_t, uintptr_t> table;  // As it was.
   Offsets error_frame;
   Offsets error_code;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
@@ -114,7 +118,21 @@ Offsets find_table(const Probe& probe) {
   return longest;
 }
 
+// UTF-8 mode has entries of its own, which in this one lead to the same code.
+void watch_for_splice(Probe& probe, size_t entry, Call& call) {
+  constexpr int kLastPosition = 777;
+  if (!probe.next_splice || call.argument<int>(*probe.next_splice) != kLastPosition) return;
+  Offsets& known =
+      *std::exchange(probe.next_splice, {}) == 3 ? probe.found.splices_of_five : probe.found.splices_of_six;
+  for (const auto& [other, code] : probe.table) {
+    if (code == probe.table.at(entry) && std::ranges::count(known, other) == 0) known.push_back(other);
+  }
+}
+
 void on_operation(Probe& probe, size_t entry, Call& call) {
+  watch_for_splice(probe, entry, call);
+  if (probe.next_merge && entry == probe.found.operations[static_cast<size_t>(Operation::merge)])
+    probe.keep_count(probe.merge_operands, *std::exchange(probe.next_merge, {}));
   if (probe.field && entry == probe.found.operations[static_cast<size_t>(Operation::peek)])
     probe.found.peeked_ends.at(*probe.field) = call.argument<unsigned>(1) + call.argument<unsigned>(2);
   if (probe.next.empty()) return;
@@ -224,6 +242,7 @@ Layout layout_of(const Probe& probe) {
   layout.used_files = probe.used_files.front();
   if (probe.file_changes && !probe.file_changes->empty())
     std::tie(layout.used_files, layout.file_changes) = probe.file_changes->front();
+  if (probe.merge_operands.size() == 1) layout.merge_operands = probe.merge_operands.front();
   if (probe.error_frame.empty()) throw std::runtime_error("no place holds the frame of an error");
   layout.error_frame = probe.error_frame.front();
   if (!probe.engine.is_yottadb()) layout.error_code = only(probe.error_code, "an error's code");
@@ -394,11 +413,22 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
     for (std::string name; words >> name;) probe.next.push_back(name);
     if (std::exchange(probe.is_watching_table, true)) return;
     for (const size_t entry : find_table(probe)) {
+      probe.table[entry] = probe.word_at(entry);
       auto& code = reinterpret_cast<void*&>(probe.word_at(entry));
       code =
           detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
     }
   });
+}
+
+extern "C" void larch_probe_merge(int /*count*/, long is_from_global) {
+  take([&](Probe& probe) {
+    probe.next_merge = is_from_global != 0 ? kVariableFromGlobal : kVariableFromVariable;
+  });
+}
+
+extern "C" void larch_probe_splice(int /*count*/, long argument) {
+  take([&](Probe& probe) { probe.next_splice = argument; });
 }
 
 extern "C" void larch_probe_counters(int /*count*/, const char* zeros) {

@@ -55,7 +55,18 @@ Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
   transactions_.process().note_routine_if_due();
   insight::on_reference();
+  last_access_ = reference.access;
   return is_update(reference.access) ? update(reference, argument) : read(reference);
+}
+
+std::optional<std::string_view> Globals::replace(std::string_view node, std::string_view old,
+                                                 std::string_view value) {
+  last_access_ = Access::set;
+  transactions_.check_may_update();
+  Set set{{std::string(node)}, std::string(value)};
+  transactions_.check_right_to_write(set.key);
+  last_.value = transactions_.runs().replace(set, old);
+  return last_.value;
 }
 
 const Read* Globals::read_for(const Reference& reference) {

@@ -21,6 +21,13 @@ class Globals {
 
   // `argument` is a set's value, or an increment's amount. Call it with signals postponed. Throws Error.
   Answer serve(const Reference& reference, std::string_view argument);
+  // For the set of a splice, with the same needs. Gives the node's value, and sets nothing, if that is no
+  // longer the old one.
+  std::optional<std::string_view> replace(std::string_view node, std::string_view old,
+                                          std::string_view value);
+  bool has_just_got(std::string_view node) const {
+    return last_access_ == Access::get && std::get<Get>(reads_[0]).key.bytes == node;
+  }
 
  private:
   Answer read(const Reference& reference);
@@ -30,6 +37,7 @@ class Globals {
   Transactions& transactions_;
   std::array<Read, 4> reads_{Get{}, Data{}, Order{}, Query{}};  // Kept for their buffers.
   Read rare_read_;
+  Access last_access_ = Access::set;
   Result last_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gtm/library/engine/errors.h"
 #include "gtm/library/globals/regions.h"
 
 namespace larch::gtm {
@@ -62,7 +63,7 @@ Merging::Merging(Process& process, Transactions& transactions)
     : process_(process),
       transactions_(transactions),
       frame_(process.interpreter().frame()),
-      groups_([&process](Command group) { return process.execute(std::move(group)); }) {}
+      is_into_variable_(process.interpreter().merges_into_variable()) {}
 
 bool Merging::is_in_trigger() const { return process_.interpreter().frame() != frame_; }
 
@@ -79,27 +80,63 @@ Result Merging::read(const Read& read) {
   return result;
 }
 
+// Pages are of one instant in a run or a transaction. Elsewhere only a walk's are, which costs more trips.
+void Merging::read_whole_source() {
+  constexpr size_t kMostPagesInRun = 16;
+  for (Page page{.root = *source_};; page.after = pages_.back().key) {
+    pages_.push_back(transactions_.read(page));
+    const bool is_checked =
+        transactions_.is_open() || (transactions_.runs().is_open() && pages_.size() < kMostPagesInRun);
+    if (!is_checked && (pages_.size() > 1 || pages_.back().flag)) return walk_source();
+    if (!pages_.back().flag) return;
+  }
+}
+
+// A server's restart may lose the walk's view, and must be only a delay.
+void Merging::walk_source() {
+  constexpr int kMostWalks = 8;
+  transactions_.runs().cut("merge");
+  for (int walks = 1;; ++walks) {
+    Walk walk = process_.session().walk({.root = *source_});
+    pages_ = {process_.read_page(walk)};
+    while (pages_.back().ok() && pages_.back().flag) pages_.push_back(process_.read_page(walk));
+    if (pages_.back().ok()) return;
+    if (pages_.back().status != Status::view_lost || walks == kMostWalks) or_throw(std::move(pages_.back()));
+  }
+}
+
 Result Merging::page_after(const Key& node, uint32_t limit) {
+  while (!pages_.empty()) {
+    Result next = std::move(pages_.front());
+    pages_.pop_front();
+    if (!next.nodes.empty() || !next.flag) return next;
+  }
   Page page{.root = *source_, .after = node, .limit = limit};
   Result found = transactions_.read(page);
   for (; found.nodes.empty() && found.flag; found = transactions_.read(page)) page.after = found.key;
   return found;
 }
 
+void Merging::look_ahead(const Key& node, uint32_t limit) {
+  ahead_.clear();
+  const Result found = page_after(node, limit);
+  for (const NodeView& each : found.nodes)
+    ahead_.push_back({.value = std::string(each.value), .key = {std::string(each.key)}});
+  if (!found.flag) ahead_.emplace_back();
+  std::ranges::reverse(ahead_);
+}
+
 // The engine's last $QUERY would step out of the source, and make a transaction depend on its neighbour.
 Result Merging::read_on(const Read& read) {
   const auto* query = std::get_if<Query>(&read);
-  if (query == nullptr || !source_ || !transactions_.is_open() ||
+  if (query == nullptr || !source_ || !(is_into_variable_ || transactions_.is_open()) ||
       !query->key.bytes.starts_with(source_->bytes))
     return transactions_.read(read);
-  if (ahead_.empty() || query->key != last_read_) {
-    ahead_.clear();
-    const Result found = page_after(query->key, kMaxPageNodes);
-    for (const NodeView& node : found.nodes)
-      ahead_.push_back({.value = std::string(node.value), .key = {std::string(node.key)}});
-    if (!found.flag) ahead_.emplace_back();
-    std::ranges::reverse(ahead_);
-  }
+  if (ahead_.empty() || query->key != last_read_) look_ahead(query->key, kMaxPageNodes);
+  return take_next();
+}
+
+Result Merging::take_next() {
   Result next = std::move(ahead_.back());
   ahead_.pop_back();
   return next;
@@ -108,34 +145,53 @@ Result Merging::read_on(const Read& read) {
 // The engine next gets the source's value or, if $DATA says that it has none, its first descendant. If that
 // had gone meanwhile, it would raise an error or copy nothing, whatever else the source had by then.
 Result Merging::read_start() {
-  const Result found = page_after({}, 1);
-  if (found.nodes.empty()) return {};
-  const NodeView node = *found.nodes.begin();
-  first_ = Result{.value = std::string(node.value), .key = {std::string(node.key)}};
+  if (is_into_variable_) read_whole_source();
+  look_ahead({}, 1);
+  first_ = take_next();
+  if (first_->key.empty()) return {};
   const bool has_value = first_->key == *source_;
-  return {.number = (has_value ? 1U : 0U) + (!has_value || found.flag ? 10U : 0U)};
+  const bool has_more = ahead_.empty() || !ahead_.back().key.empty();
+  return {.number = (has_value ? 1U : 0U) + (!has_value || has_more ? 10U : 0U)};
 }
 
 Result Merging::set(Set set) {
-  if (transactions_.is_open()) return transactions_.update(std::move(set));
-  Runs& runs = transactions_.runs();
-  if (source_) {
+  if (source_ && sets_.empty()) {
     const size_t below = last_read_.bytes.size() - source_->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
-    runs.want(process_.is_scratch(destination));
-    is_read_ = true;
-    return or_throw(runs.merge({std::move(destination), *std::exchange(source_, std::nullopt)}));
+    // As the servers judge a merge, however this one is carried out.
+    transactions_.check_right_to_write(destination);
+    if (!transactions_.is_open()) {
+      transactions_.runs().want(process_.is_scratch(destination));
+      is_read_ = true;
+      return or_throw(transactions_.runs().merge({std::move(destination), *std::exchange(source_, {})}));
+    }
   }
-  is_scratch_ = is_scratch_ && process_.is_scratch(set.key);
-  groups_.add(std::move(set));
+  Update update = std::move(set);
+  const size_t bytes = bytes_of(update);
+  if (sets_.size() == kMaxCommitUpdates || bytes_ + bytes > kMaxCommitBytes) {
+    if (transactions_.is_open())
+      throw EngineError::too_large(process_.engine(), "the MERGE is too large for a transaction");
+    send();
+  }
+  bytes_ += bytes;
+  sets_.push_back(std::move(update));
   return {};
 }
 
-// A run takes only the last group, so it is never cut in one.
+void Merging::send() {
+  bytes_ = 0;
+  or_throw(process_.execute_all(in_parts(Commit{.updates = std::exchange(sets_, {})})));
+}
+
+// A run takes only one group, so it is never cut in one.
 void Merging::end() {
-  if (groups_.empty()) return;
-  transactions_.runs().want(is_scratch_);
-  or_throw(transactions_.runs().apply(groups_.take()));
+  if (sets_.empty()) return;
+  if (transactions_.is_open()) return transactions_.update_all(std::exchange(sets_, {}));
+  if (sets_.size() > kMaxAtomicSteps || bytes_ > kMaxAtomicBytes) return send();
+  Runs& runs = transactions_.runs();
+  runs.want(
+      std::ranges::all_of(sets_, [this](const Update& set) { return process_.is_scratch(key_of(set)); }));
+  or_throw(runs.apply({.updates = std::exchange(sets_, {})}));
 }
 
 void intercept_merges(Process& process, Transactions& transactions) {

@@ -1,15 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
-#include "gtm/library/globals/groups.h"
 #include "gtm/library/transactions/transactions.h"
 
 namespace larch::gtm {
 
 // GT.M's MERGE asks for $DATA of its source, and then reads and sets each node. This takes those that are in
-// Larch. A copy within Larch becomes one merge, and the sets of any other become as few atomic groups as they
-// fit in. In a transaction, each is just one of its own. A call that fails throws Error.
+// Larch. A copy within Larch becomes one merge. The sets of any other, or of one in a transaction, are
+// gathered, and apply together at its end. A variable gets its nodes as of one instant. A call that fails
+// throws Error.
 class Merging {
  public:
   Merging(Process& process, Transactions& transactions);
@@ -21,19 +22,26 @@ class Merging {
 
  private:
   Result page_after(const Key& node, uint32_t limit);
+  void read_whole_source();
+  void walk_source();
+  void look_ahead(const Key& node, uint32_t limit);
+  Result take_next();
   Result read_on(const Read& read);
   Result read_start();
+  void send();
 
   Process& process_;
   Transactions& transactions_;
   const uintptr_t frame_;
+  const bool is_into_variable_;
   std::optional<Key> source_;  // If all of that is in Larch.
   Key last_read_;
-  std::vector<Result> ahead_;    // The answers to a transaction's next queries, the last first.
+  std::deque<Result> pages_;     // Of the source, if it has been read whole.
+  std::vector<Result> ahead_;    // The answers to the next queries, the last first.
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
-  bool is_scratch_ = true;  // All that it has put in groups.
-  Groups groups_;
+  std::vector<Update> sets_;
+  size_t bytes_ = 0;  // Of those.
 };
 
 void intercept_merges(Process& process, Transactions& transactions);

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "gtm/library/globals/globals.h"
 #include "gtm/library/globals/regions.h"
+#include "gtm/library/globals/splices.h"
 
 namespace larch::gtm {
 namespace {
@@ -24,8 +25,22 @@ void give_key(std::string_view key) {
   buffer.last_subscript = interpreter->key().last_subscript;
 }
 
+void set_spliced(std::string_view node, const Splice& splice, const Value& value) {
+  for (;; splice.make()) {
+    std::optional<std::string_view> newer;
+    or_raise([&] { newer = globals->replace(node, splice.old_value().string(), value.string()); });
+    if (!newer) return;
+    give_text(*newer, &splice.old_value());
+  }
+}
+
 void serve(Access access, Value* value) {
   const KeyBuffer& key = interpreter->key();
+  // A transaction checks its get anyway.
+  if (const std::optional<Splice> splice = take_splice(value); splice && access == Access::set &&
+                                                               globals->has_just_got(key.view()) &&
+                                                               interpreter->transaction_level() == 0)
+    return set_spliced(key.view(), *splice, *value);
   const Reference reference{access, key.view(), key.last_subscript};
   Answer answer;
   or_raise([&] {
@@ -61,6 +76,7 @@ void intercept_references(Process& process, Transactions& transactions) {
   interpreter = &process.interpreter();
   globals = new Globals(transactions);
   intercept_regions(process, transactions, serve);
+  intercept_splices(*interpreter);
 }
 
 }  // namespace larch::gtm

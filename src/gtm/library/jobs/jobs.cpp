@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <glob.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/jobs/job_numbers.h"
+#include "gtm/library/rewind/rewind.h"
 #include "tree/zwr.h"
 
 namespace larch::gtm {
@@ -161,16 +163,28 @@ int send_signal(pid_t target, int signal) {
   return error != 0 ? -1 : 0;
 }
 
-// VistA takes a job for dead unless /proc names its program. The preloaded library serves this machine's.
-void name_far_program(Call& call) {
+// Programs take a job for dead unless /proc has its folder, or names its program there. The preloaded library
+// serves this machine's. For another's, this process's own stands in.
+const char* stand_in_for_far_job(std::string_view path) {
   constexpr std::string_view kFolder = "/proc/";
-  const std::string_view path = call.argument<const char*>(0);
-  if (!path.starts_with(kFolder) || numbers == nullptr || process->is_forked()) return;
+  if (!path.starts_with(kFolder) || numbers == nullptr || process->is_forked()) return nullptr;
   pid_t job = 0;
-  const char* rest = std::from_chars(path.begin() + kFolder.size(), path.end(), job).ptr;
-  if (!is_job(job) || std::string_view(rest) != "/comm" || numbers->process_id(job)) return;
+  const std::string_view rest = std::from_chars(path.begin() + kFolder.size(), path.end(), job).ptr;
+  if (!is_job(job) || (rest != "/comm" && rest != "/" && !rest.empty()) || numbers->process_id(job))
+    return nullptr;
+  rewind::barrier("call");
   const SignalsPostponed postponed;
-  if (!numbers->is_free(job)) call.argument<const char*>(0) = "/proc/self/comm";
+  return numbers->is_free(job) ? nullptr : rest == "/comm" ? "/proc/self/comm" : "/proc/self/";
+}
+
+void look_at_far_job(Call& call) {
+  if (const char* path = stand_in_for_far_job(call.argument<const char*>(0)))
+    call.argument<const char*>(0) = path;
+}
+
+// With that flag, a pattern that matches nothing is found as it is.
+void search_for_far_job(Call& call) {
+  if (stand_in_for_far_job(call.argument<const char*>(0)) != nullptr) call.argument<int>(1) |= GLOB_NOCHECK;
 }
 
 // The engine keeps a number of eight digits as the first nine digits of a fraction, and an exponent.
@@ -220,7 +234,10 @@ void intercept_jobs(Process& this_process) {
   next_fork = engine.redirect("fork", fork_process);
   next_read = engine.redirect("read", read_bytes);
   next_kill = engine.redirect("kill", send_signal);
-  engine.before("open64", name_far_program);
+  for (const char* import : {"open64", "stat64", "lstat64", "access"}) {
+    if (engine.has_import(import)) engine.before(import, look_at_far_job);
+  }
+  if (engine.has_import("glob64")) engine.before("glob64", search_for_far_job);
   next_execute = engine.redirect(engine.is_yottadb() ? "execvpe" : "execve", run_job);
   process->interpreter().before(Operation::control, name_peer);
 }

@@ -54,6 +54,9 @@ class Runs final : rewind::Owner, Speculation {
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
   std::optional<client::Memo::Answer> recall(const Read& read);  // A quicker way, for most repeats in a run.
   Result update(Update update);
+  // Outside a transaction. Sets it only if it still has the old value, taking none for "". Else it gives the
+  // value that it has. A failure throws Error.
+  std::optional<std::string> replace(const Set& set, std::string_view old);
   // Each is false or none unless a run has taken the call. Then none is open.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
   // When that LOCK's timeout ends, if it has been running since an earlier try. Else kNever.
@@ -177,6 +180,7 @@ class Runs final : rewind::Owner, Speculation {
   Result read_uncached(const Read& read, bool may_begin);
   Result read_in_run(const Read& read);
   Run::Look look_at(const Lock& lock);
+  std::optional<Result> write_in_run(const Update& update);  // None if no run is open, or it has had to end.
   Result increment(Increment increment);
   std::optional<Result> end(std::string_view cause, std::optional<Increment> last = {});
   std::optional<Result> exchange(std::vector<larch::Call> calls);

@@ -69,16 +69,41 @@ Result Runs::update(Update update) {
     if (!counters_.take_if_quiet(key, seems_quiet)) return increment(std::move(*sum));
   }
   want(is_scratch);
-  if (!is_open()) return process_.execute(std::move(update));
+  std::optional<Result> result = write_in_run(update);
+  if (!result) return process_.execute(std::move(update));
+  if (sum != nullptr) run_.on_sum(sum->key, result->value.value());
+  return std::move(*result);
+}
+
+std::optional<Result> Runs::write_in_run(const Update& update) {
+  if (!is_open()) return std::nullopt;
   Result result = run_.write(update);
   if (!result.ok()) {
     cut("error");
-    return process_.execute(std::move(update));
+    return std::nullopt;
   }
-  if (sum != nullptr) run_.on_sum(sum->key, result.value.value());
   try_.has_changed = true;
   after_spared_wait();
   return result;
+}
+
+std::optional<std::string> Runs::replace(const Set& set, std::string_view old) {
+  want(has_output() && process_.is_scratch(set.key));
+  std::optional<std::string> present = old.empty() ? std::nullopt : std::optional(std::string(old));
+  // The get may have come before this run, whose commit checks only what it has read itself.
+  for (bool must_read = is_open();; must_read = true) {
+    if (must_read) present = or_throw(read(Get{set.key}, /*may_begin=*/false)).value;
+    if (present.value_or("") != old) return present.value_or("");
+    if (write_in_run(set)) return std::nullopt;
+    Condition is_same{set.key, present ? Test::equals : Test::no_value, std::string(old)};
+    Result result = process_.execute(Commit{.conditions = {std::move(is_same)}, .updates = {set}});
+    if (result.status != Status::condition_failed) {
+      or_throw(std::move(result));
+      return std::nullopt;
+    }
+    // With no turn, a slow machine could lose for ever.
+    or_throw(process_.read(Claim{.reads = {span_of(set)}, .writes = {span_of(set)}}));
+  }
 }
 
 // The servers add it, so that those who share a counter needn't take turns.

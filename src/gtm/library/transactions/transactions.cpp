@@ -424,6 +424,21 @@ Result Transactions::update(Update update) {
   return checked(std::move(result));
 }
 
+void Transactions::update_all(std::vector<Update> updates) {
+  const auto in_level_of = [&](auto& owner) {
+    const size_t outer = owner.level();
+    owner.begin_level();
+    try {
+      for (Update& each : updates) update(std::move(each));
+    } catch (const Error&) {
+      owner.roll_back(outer);
+      throw;
+    }
+    owner.commit_level();
+  };
+  is_awaited() ? in_level_of(shared_) : in_level_of(runs_.run());
+}
+
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
   const bool is_timed = timeout > 0s && timeout != Duration::max();

@@ -54,6 +54,8 @@ class Transactions final : rewind::State {
   // Outside a transaction, these go straight to the run or the session.
   Result read(const Read& read, bool may_begin_run = false);
   Result update(Update update);
+  void update_all(std::vector<Update> updates);  // In a transaction. If one fails, none stays.
+  void check_right_to_write(const Key& key);     // And all below it.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
 
@@ -91,7 +93,6 @@ class Transactions final : rewind::State {
   void undo(size_t level);
   void end_try();
   void end();
-  void check_right_to_write(const Key& key);
   void allow_restart();
   void before_answer();
   void take_turn();
