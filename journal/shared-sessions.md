@@ -22,11 +22,11 @@ all 100 succeeded, and the counter ended at 1 or 2. The manual's last section sa
 - **Whose it is.** In asyncio, a lock is the task's that awaits the call. `wait_for` runs it as a task of its own, and then it is its maker's. The first version always took the maker, and a tester handed 100 calls to 100 tasks, which all got in. Under `gather` it may have writes behind it in yet other tasks, so there it can't wait.
   Threads get fresh numbers, as the system gives a dead thread's id to the next.
   Python keeps that number in the context, since 100 calls of `to_thread(db.lock)` on a few pooled threads counted as nested, and their counter ended at 32.
-- **Anybody may unlock,** as with `threading.Lock`, so programs that hand a lock on keep working. If a third thread unlocks for one of two sharers, the rest counts as nobody's, and so keeps everybody out.
+- **Anybody may unlock** a bare lock, as with `threading.Lock`, so programs that hand a lock on keep working. If a third thread unlocks for one of two sharers, the rest counts as nobody's, and so keeps everybody out.
 - **An unlock pairs with its own holder's failure.** An unlock behind a failed lock call of that name is aborted with it. The same tester had one thread's failure abort another's true unlock, which left the lock stuck.
 - **A holder that awaits its own child** can't be seen. So a wait with no timeout ends at the session's, as `unavailable`. It is not `lock_timeout`, since C++ returns that as a value, which a call with no timeout never tests.
 - An M process is one holder, whichever thread calls in. So is an `AsyncClient`'s session.
 
-**Cost.** A program that nested a lock in another thread than its holder's now waits, or raises. While anybody is in the line, cached reads take the client's mutex. Each turn of the session looks at the whole line.
+**Cost.** A program that nested a lock in another thread than its holder's now waits, or raises. While anybody is in the line, cached reads take the client's mutex.
 
-**Left.** A lock call that waits for another *session* still holds up this one's queue. A stray unlock, or `unlock_all`, frees another task's lock.
+[Whose unlock it is, and waits for other sessions](holders.md) came later.

@@ -69,6 +69,7 @@ enum class Bug {
   skip_barrier,
   outlive_failed_batch,
   orphan_covered_lock,
+  stray_unlock,
   count_old_process,
   follow_other_history,
   hide_partial_catch_up,

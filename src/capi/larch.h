@@ -167,6 +167,7 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
  * not been undone. */
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode);
+/* Frees the caller's locks, or if it has none, those of the session's other threads. */
 larch_call* larch_unlock_all(larch_session* session);
 /* Threads that share a session exclude each other. For coroutines, call this whenever one runs, with a number
  * of its own below 2^63: the thread's calls are then that task's. Zero makes them the thread's again. */

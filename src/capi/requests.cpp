@@ -133,6 +133,15 @@ larch_call* larch::capi::give_back(larch_session* session, const larch_ref* name
   });
 }
 
+void larch::capi::drop_lock(larch_session& session, const larch_call& lock) {
+  if (!session.origin.inherited()) session.session->drop_lock(lock.name);
+}
+
+void larch::capi::bind_to_scope(larch_session& session, const larch_ref* names, size_t count,
+                                larch_lock_mode mode) {
+  if (!session.origin.inherited()) session.session->bind_to_scope({keys_of(names, count), mode_of(mode)});
+}
+
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode) {
   return larch::capi::give_back(session, names, count, mode, nullptr);

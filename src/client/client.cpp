@@ -239,8 +239,8 @@ void Session::submit(Call call, Callback done) {
   const bool listens = done != nullptr;
   Callback deferred = link_->driver().deferred(
       [link = link_->shared_from_this(), receipt, done = std::move(done),
-       holder = client::current_holder()](Result result) mutable {
-        const client::ActingFor submitter(holder);
+       holder = client::current_holder().id](Result result) mutable {
+        const client::ActingFor submitter({holder});
         if (done && !result.ok()) {
           const Driver::Guard held = link->driver().guard();
           link->queue().hear(*receipt, result.status);
@@ -303,6 +303,17 @@ void Session::cancel_lock() {
 void Session::cancel_lock(uint64_t call) {
   const Driver::Guard guard = link_->driver().guard();
   link_->queue().cancel_lock(call);
+}
+
+void Session::drop_lock(uint64_t call) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->queue().drop_lock(call);
+  link_->driver().hurry();
+}
+
+void Session::bind_to_scope(const Unlock& grant) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->queue().bind_to_scope(grant);
 }
 
 void Session::close() {

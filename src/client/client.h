@@ -132,7 +132,7 @@ class Session {
   std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
                             LockMode mode = LockMode::exclusive);
   void unlock(std::vector<Key> names, LockMode mode = LockMode::exclusive);
-  void unlock_all();
+  void unlock_all();  // The caller's own, or if it has none, every lock that no scope holds.
   // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a
   // later call that fails. It is carried out even if nobody waits for it. In a block, `call` is that of
   // the grant's ticket. Without it, this is for the latest grant that has not been undone.
@@ -146,6 +146,11 @@ class Session {
   // Ends the earliest unanswered lock call, such as another thread's, unless its outcome is decided.
   void cancel_lock();
   void cancel_lock(uint64_t call);  // The same, for the call of one ticket.
+  // For a binding whose caller can't stay to see how that ends. Unless the ticket has a grant by now, the
+  // caller holds nothing, and need not read the failure.
+  void drop_lock(uint64_t call);
+  // For a binding whose scope begins after the grant: from now on no other holder can unlock it.
+  void bind_to_scope(const Unlock& grant);
 
   // Any primitive, such as SetPiece or Page.
   Result read(Read read);
@@ -228,7 +233,7 @@ class Session {
   std::shared_ptr<client::MissedWrites> scope_;  // If it defers.
 };
 
-// Unlocks when it goes out of scope.
+// Unlocks when it goes out of scope. No other thread's unlock frees it.
 class ScopedLock {
  public:
   ScopedLock(ScopedLock&& other) noexcept;
@@ -245,6 +250,7 @@ class ScopedLock {
   std::optional<Unlock> unlock_;
   Grant grant_;
   uint64_t call_;
+  client::HolderId holder_ = client::current_holder().id;
 };
 
 // One connection to an agent and one thread, for any number of sessions, and a second thread if there are

@@ -70,6 +70,7 @@ Ticket Session::start_hold(Lock lock) {
 
 ScopedLock Session::scoped_lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
   const client::CancelsHeld uncancelled;
+  const client::ActingFor scope(client::current_scope());
   Lock lock{names, mode, timeout};
   // Only a block needs to know which grant is given back.
   std::optional<Ticket> ticket;
@@ -86,7 +87,8 @@ ScopedLock::ScopedLock(ScopedLock&& other) noexcept
     : session_(std::move(other.session_)),
       unlock_(std::exchange(other.unlock_, {})),
       grant_(other.grant_),
-      call_(other.call_) {}
+      call_(other.call_),
+      holder_(other.holder_) {}
 
 ScopedLock::~ScopedLock() {
   try {
@@ -98,6 +100,7 @@ ScopedLock::~ScopedLock() {
 
 void ScopedLock::unlock() {
   const client::CancelsHeld uncancelled;  // A destructor calls this.
+  const client::ActingFor scope({holder_, holder_ == client::current_holder().id, /*is_scope=*/true});
   if (auto held = std::exchange(unlock_, {}))
     or_throw(session_.give_back(std::move(*held), call_).take({}).value());
 }

@@ -57,6 +57,7 @@ class SessionLink : public std::enable_shared_from_this<SessionLink> {
       driver().answer(pending.waiter);
     });
     const client::Receipt made = receipt();
+    queue().on_awaited(made.serial);
     driver().wait(guard, pending.waiter);
     if (!pending.result.ok()) queue().hear(made, pending.result.status);
     return std::move(pending.result);

@@ -84,6 +84,7 @@ std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
     const bool waits = patience != Duration::zero();
     if (waits) ::pthread_testcancel();  // A quick answer leaves no other point.
     Driver::Guard guard = driver_.guard();
+    if (waits) session_.on_awaited(call());
     waits ? driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience)) : driver_.hurry();
     if (!state_->has_ended) return std::nullopt;
   }
@@ -96,9 +97,9 @@ void Ticket::notify(std::function<void()> task) {
   driver_.completions().start();
   // The state is held weakly, since its end tells the session that nobody can take the result.
   Callback notice = driver_.deferred(
-      [&driver = driver_, weak = std::weak_ptr(state_), owner = owner_, holder = client::current_holder(),
+      [&driver = driver_, weak = std::weak_ptr(state_), owner = owner_, holder = client::current_holder().id,
        task = std::move(task)](Result ending) mutable {
-        const client::ActingFor asker(holder);
+        const client::ActingFor asker({holder});
         if (const auto state = ending.ok() ? nullptr : weak.lock()) {
           const Driver::Guard held = driver.guard();
           state->end(driver, std::move(ending));

@@ -164,6 +164,7 @@ STORIES = {
     "send_visits_once": ("TheLogGetsExactlyWhatSessionsTouched", "the record of access differs"),
     "reprieve_holder": ("OneThatUnlockedInARunThatNeverAppliedExpires", "outlived its lease"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
+    "stray_unlock": ("TasksExcludeEachOtherAndNoneStalls", "two tasks hold conflicting locks"),
     "routine_ignores_assumptions": ("NorOnceARoutineHasBeenLoaded/", "told too soon"),
     "clock_ignores_assumptions": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),
     "log_past_deadline": ("ARunThatIsHeldUpOnItsWayIsRewound", "has a late write"),

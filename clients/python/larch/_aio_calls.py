@@ -1,36 +1,34 @@
 """The asyncio calls, which a session and a block's handle both have."""
 
 import asyncio
+import inspect
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
 from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import _native
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, current_holder, names_of
+from ._grant import Grant, LockRequest, names_of
+from ._holders import current_holder
 from ._inbox import answer, until_told
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
-from ._types import Call, Names, Number, Ref, Subscript, Value
+from ._types import Call, Holder, Names, Number, Ref, Subscript, Value
 from ._walks import AsyncWalk
 from .errors import Error
 
 T = TypeVar("T")
 
 
-class Locking(Coroutine[Any, Any, T]):
-    """An asyncio lock call. Unlike a plain coroutine, it isn't true if its `await` is forgotten."""
+class HoldersCall(Coroutine[Any, Any, T]):
+    """It is made for the task that awaits it. One that runs as a task of its own stays its maker's."""
 
-    def __init__(self, request: LockRequest, outcome: Callable[[], T]) -> None:
-        self._request = request
-        self._call = _wait_for_lock(request, outcome)
-
-    def __bool__(self) -> bool:
-        raise TypeError("an asyncio lock call has no truth value: await it")
+    def __init__(self, call: Coroutine[Any, Any, T], asker: "LockRequest | Unlocker") -> None:
+        self._call = call
+        self._asker = asker
 
     def __await__(self) -> Generator[Any, None, T]:
-        """The lock is then the awaiting task's. One that runs as a task of its own stays its maker's."""
-        if not self._request.calls:
-            self._request.holder = current_holder()
+        if inspect.getcoroutinestate(self._call) == inspect.CORO_CREATED:
+            self._asker.holder = current_holder()
         return self._call.__await__()
 
     def send(self, value: Any, /) -> Any:
@@ -43,6 +41,29 @@ class Locking(Coroutine[Any, Any, T]):
         self._call.close()
 
 
+class Unlocker:
+    def __init__(self, start: Callable[[Holder], Call[None]]) -> None:
+        self._start = start
+        self.holder = current_holder()
+
+    def call(self) -> HoldersCall[None]:
+        return HoldersCall(self.unlock(), self)
+
+    async def unlock(self) -> None:
+        await answer(self._start((self.holder, self.holder == current_holder(), False)))
+
+
+class Locking(HoldersCall[T]):
+    """An asyncio lock call. Unlike a plain coroutine, it isn't true if its `await` is forgotten."""
+
+    def __init__(self, request: LockRequest, outcome: Callable[[], T]) -> None:
+        super().__init__(_wait_for_lock(request, outcome), request)
+        self._request = request
+
+    def __bool__(self) -> bool:
+        raise TypeError("an asyncio lock call has no truth value: await it")
+
+
 class LockCall(_native.AsyncEnding, Locking[Grant]):
     """Await it, or hold the lock for a body with `async with`."""
 
@@ -51,6 +72,7 @@ class LockCall(_native.AsyncEnding, Locking[Grant]):
         self._unlocks: list[Call[None]] = []
 
     async def __aenter__(self) -> Grant:
+        self._request.is_scope = True
         return await self
 
     def _end(self, error: BaseException | None) -> Call[None]:
@@ -74,7 +96,7 @@ async def _wait_for_lock(request: LockRequest, outcome: Callable[[], T]) -> T:
         if not request.calls and isinstance(error, Exception):
             # The library never saw it, so a list that it refuses has to stop the calls behind.
             with suppress(Error):
-                refused = request.route.here().lock((), False, 0, request.holder, False)
+                refused = request.route.here().lock((), False, 0, (request.holder, False, False))
                 await until_told(refused)
                 refused.result()
         if request.calls and not isinstance(error, Error):  # A cancellation, or a signal's exception.
@@ -88,8 +110,10 @@ async def _withdraw(request: LockRequest) -> None:
     try:
         if not call.ended(0):
             await until_told(call)
-    except asyncio.CancelledError:  # Again, with the outcome unknown, so the lease must settle it.
-        request.seat.handle.abandon()
+    except asyncio.CancelledError:  # As anyio does at every wait. The library can finish by itself.
+        request.seat.handle.drop_lock(call)
+        if call.ended(0):
+            request.undo()
         raise
     request.undo()
 
@@ -155,8 +179,8 @@ class AsyncCalls(BaseCalls):
         request = LockRequest(self._route, ref, shared, timeout)
         return Locking(request, request.is_granted)
 
-    async def unlock(self, ref: Names, *, shared: bool = False) -> None:
-        await answer(self._route.here().unlock(names_of(ref), shared, current_holder()))
+    def unlock(self, ref: Names, *, shared: bool = False) -> Coroutine[Any, Any, None]:
+        return Unlocker(lambda holder: self._route.here().unlock(names_of(ref), shared, holder)).call()
 
-    async def unlock_all(self) -> None:
-        await answer(self._route.here().unlock_all())
+    def unlock_all(self) -> Coroutine[Any, Any, None]:
+        return Unlocker(lambda holder: self._route.here().unlock_all(holder)).call()

@@ -4,7 +4,8 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, current_holder, hands_over, names_of
+from ._grant import Grant, LockRequest, hands_over, names_of
+from ._holders import current_holder
 from ._seat import current_task
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Names, Number, Ref, Subscript, Value
@@ -105,10 +106,11 @@ class Calls(BaseCalls):
 
     def unlock(self, ref: Names, *, shared: bool = False) -> None:
         """Undo one lock of exactly this name, or of each in a list."""
-        self._route.here().unlock(names_of(ref), shared, current_holder()).result()
+        self._route.here().unlock(names_of(ref), shared, (current_holder(), True, False)).result()
 
     def unlock_all(self) -> None:
-        self._route.here().unlock_all().result()
+        """Free the caller's locks, or if it has none, the other threads' that no `with` holds."""
+        self._route.here().unlock_all((current_holder(), True, False)).result()
 
 
 def _withdraw(request: LockRequest, error: BaseException) -> None:

@@ -2,39 +2,20 @@
 
 import itertools
 import threading
-import weakref
 from collections.abc import Callable
-from contextvars import ContextVar
 from dataclasses import InitVar, dataclass
-from functools import update_wrapper
+from functools import partial, update_wrapper
 from types import MethodType
 from typing import Any, TypeVar, cast
 
 from . import _native
-from ._seat import Route, current_task
+from ._holders import current_holder
+from ._seat import Route
 from ._types import Call, Names, milliseconds
 from .errors import Error, LockTimeout
 
 GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
 Method = TypeVar("Method", bound=Callable[..., object])
-
-
-_numbers = itertools.count(1)
-_tasks: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
-_job: ContextVar[tuple[threading.Thread | None, int]] = ContextVar("larch_job", default=(None, 0))
-
-
-def current_holder() -> int:
-    """The number of the running task, or else of the thread.
-
-    `asyncio.to_thread` and web frameworks give each job a context of its own, and so it gets a number too.
-    """
-    if (task := current_task()) is not None:
-        return _tasks.setdefault(task, next(_numbers))
-    thread, number = _job.get()
-    if thread is not threading.current_thread():
-        _job.set((threading.current_thread(), number := next(_numbers)))
-    return number
 
 
 class LockRequest:
@@ -47,6 +28,7 @@ class LockRequest:
         self._shared = shared
         self._timeout = timeout
         self.holder = current_holder()
+        self.is_scope = False  # Whether that is known from the start.
 
     def start(self, may_wait: bool) -> None:
         """`may_wait` is for another thread or task of this session."""
@@ -54,12 +36,17 @@ class LockRequest:
         level = self.route.current()
         self._block = None if level is None else level.block
         lock = (self.seat.outside_blocks() if level is None else level.here()).lock
-        arguments = self._names, self._shared, milliseconds(self._timeout), self.holder, may_wait
+        holder = self.holder, may_wait, self.is_scope
+        arguments = self._names, self._shared, milliseconds(self._timeout), holder
         self.calls.extend(itertools.starmap(lock, [arguments]))
 
     def grant(self, on_exit: GiveBack | None = None) -> "Grant":
+        on_enter = None
+        if on_exit is not None and self._block is None:  # A block has the session to itself.
+            holder = self.holder, False, True
+            on_enter = partial(self.seat.handle.bind_to_scope, self._names, self._shared, holder)
         try:
-            return Grant(*self.calls[0].result(), on_exit)
+            return Grant(*self.calls[0].result(), on_exit, on_enter)
         except LockTimeout:
             raise LockTimeout(f"the lock was not granted within {self._timeout} s") from None
 
@@ -72,9 +59,10 @@ class LockRequest:
             self.seat.handle.cancel(self.calls[0])
         return True
 
-    def give_back(self, calls: list[Call[None]]) -> None:
+    def give_back(self, calls: list[Call[None]], is_scope: bool = True) -> None:
         give_back = self.seat.for_giving_back(self._block).give_back
-        calls.extend(map(give_back, [self._names], [self._shared], self.calls, [self.holder]))
+        holder = self.holder, False, is_scope
+        calls.extend(map(give_back, [self._names], [self._shared], self.calls, [holder]))
 
     def undo(self) -> None:
         """Give back a lock that was granted before its cancellation reached it."""
@@ -82,7 +70,7 @@ class LockRequest:
             self.calls[0].result()
         except Error:
             return
-        self.give_back([])
+        self.give_back([], self.is_scope)
 
 
 def names_of(names: Names) -> tuple[Any, ...]:
@@ -96,6 +84,7 @@ class Grant(_native.Held):
     fence: int  # Rises with each grant.
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
     on_exit: InitVar[GiveBack | None] = None
+    on_enter: InitVar[Callable[[], None] | None] = None
     _entered = False
     _left = False
 
@@ -110,8 +99,9 @@ class Grant(_native.Held):
                 vars(self.grant)["_left"] = True
                 vars(self.grant)["_unlock"]([])
 
-    def __post_init__(self, on_exit: GiveBack | None) -> None:
+    def __post_init__(self, on_exit: GiveBack | None, on_enter: Callable[[], None] | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
+        vars(self)["_bind"] = on_enter
         vars(self)["_is_of_main_thread"] = threading.get_ident() == threading.main_thread().ident
 
     def _on_dropped_by_exception(self) -> None:

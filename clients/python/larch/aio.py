@@ -5,7 +5,7 @@ Cancelling a task withdraws its lock wait. Any other request that was sent still
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, AsyncContextDecorator, suppress
 from typing import Any, Self, TypeVar
 
@@ -77,8 +77,8 @@ class Node(BaseNode[AsyncCalls]):
     def try_lock(self, timeout: float | None = 0, *, shared: bool = False) -> Locking[bool]:
         return self._session.try_lock(self._ref, timeout, shared=shared)
 
-    async def unlock(self, *, shared: bool = False) -> None:
-        await self._session.unlock(self._ref, shared=shared)
+    def unlock(self, *, shared: bool = False) -> Coroutine[Any, Any, None]:
+        return self._session.unlock(self._ref, shared=shared)
 
     def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         place = self._ref, (), walk_flags(children=True, reverse=reverse, values=False)

@@ -42,7 +42,13 @@ Object shut(PyObject* self, Args args) {
 
 larch_lock_mode mode_of(PyObject* shared) { return truth_of(shared) ? LARCH_SHARED : LARCH_EXCLUSIVE; }
 
-client::HolderId holder_of(PyObject* number) { return {static_cast<uint64_t>(integer_of(number))}; }
+client::Holder holder_of(PyObject* fields) {
+  unsigned long long id = 0;
+  int is_caller = 0;
+  int is_scope = 0;
+  if (PyArg_ParseTuple(fields, "Kpp", &id, &is_caller, &is_scope) == 0) throw Raised();
+  return {{id}, is_caller != 0, is_scope != 0};
+}
 
 Object open_client(PyObject* /*module*/, Args args) {
   const char* agents = PyBytes_AsString(args[0]);
@@ -133,7 +139,7 @@ Object block_step(PyObject* self, Args args) {
 Object lock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
-  const client::ActingFor holder({holder_of(args[3]), truth_of(args[4])});
+  const client::ActingFor holder(holder_of(args[3]));
   return make_call(
       unless_shut(larch_lock, self, names.data(), names.size(), mode_of(args[1]), integer_of(args[2])),
       answer_grant);
@@ -144,10 +150,23 @@ Object cancel(PyObject* self, Args args) {
   return none();
 }
 
+Object drop_lock(PyObject* self, Args args) {
+  capi::drop_lock(*session_of(self), *call_of(args[0]));
+  return none();
+}
+
+Object bind_to_scope(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto names = arguments.each(args[0], &Arguments::ref);
+  const client::ActingFor holder(holder_of(args[2]));
+  capi::bind_to_scope(*session_of(self), names.data(), names.size(), mode_of(args[1]));
+  return none();
+}
+
 Object give_back(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
-  const client::ActingFor holder({holder_of(args[3])});
+  const client::ActingFor holder(holder_of(args[3]));
   return make_call(
       capi::give_back(session_of(self), names.data(), names.size(), mode_of(args[1]), call_of(args[2])),
       answer_nothing);
@@ -156,9 +175,14 @@ Object give_back(PyObject* self, Args args) {
 Object unlock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
-  const client::ActingFor holder({holder_of(args[2])});
+  const client::ActingFor holder(holder_of(args[2]));
   return make_call(unless_shut(larch_unlock, self, names.data(), names.size(), mode_of(args[1])),
                    answer_nothing);
+}
+
+Object unlock_all(PyObject* self, Args args) {
+  const client::ActingFor holder(holder_of(args[0]));
+  return make_call(larch_unlock_all(session_of(self)), answer_nothing);
 }
 
 Object open_walk(PyObject* self, Args args) {
@@ -226,16 +250,18 @@ Object make_module() {
                              function<1, block_step>("step"),
                              function<0, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
-                             function<5, lock>("lock"),
+                             function<4, lock>("lock"),
+                             function<3, bind_to_scope>("bind_to_scope"),
                              function<3, unlock>("unlock"),
                              function<4, give_back>("give_back"),
                              function<1, shut>("shut"),
                              function<3, open_walk>("walk"),
-                             function<0, plain_request<larch_unlock_all>>("unlock_all"),
+                             function<1, unlock_all>("unlock_all"),
                              function<0, plain_request<larch_ping>>("ping"),
                              function<0, plain_request<larch_close>>("close"),
                              function<0, signal<larch_cancel_lock>>("cancel_lock"),
                              function<1, cancel>("cancel"),
+                             function<1, drop_lock>("drop_lock"),
                              function<0, signal<larch_abandon>>("abandon"),
                              function<0, state>("state"),
                              function<0, id>("id"),

@@ -12,7 +12,7 @@ void FailedLocks::on_failed(const QueuedCall& lock, bool aborted) {
   if (!aborted) unaborted_.insert(lock.serial);
   forget_names(failure, lock.serial);
   for (const Lock& each : failure.locks) {
-    for (const Key& name : each.names) unpaired_.emplace(each.mode, name.bytes, lock.serial, failure.holder);
+    add_names(each, lock.serial, failure.holder);
     failure.unpaired += each.names.size();
   }
 }
@@ -59,35 +59,37 @@ bool FailedLocks::aborts(const QueuedCall& call) {
   if (!call.is<Lock>()) return true;
   while (!unaborted_.empty() && is_over(*unaborted_.begin())) forget(*unaborted_.begin());
   if (!unaborted_.empty()) return true;
-  const Lock& lock = *call.command<Lock>();
-  for (const Key& name : lock.names) {
-    if (latest_before(call.serial, lock.mode, name) != unpaired_.end())
-      unpaired_.emplace(lock.mode, name.bytes, call.serial, call.holder.id);
-  }
+  add_names(*call.command<Lock>(), call.serial, call.holder.id);
   return false;
 }
 
-std::multiset<FailedLocks::Name>::iterator FailedLocks::latest_before(uint64_t serial, LockMode mode,
-                                                                      const Key& name,
-                                                                      std::optional<HolderId> only_of) {
-  for (auto latest = unpaired_.lower_bound({mode, name.bytes, serial, {}}); latest != unpaired_.begin();) {
-    const auto& [its_mode, its_name, its_serial, its_holder] = *--latest;
-    if (its_mode != mode || its_name != name.bytes) break;
-    if (!only_of || its_holder == only_of) return latest;
+void FailedLocks::add_names(const Lock& lock, uint64_t serial, HolderId holder) {
+  for (const Key& name : lock.names) {
+    unpaired_.emplace(lock.mode, name.bytes, holder, serial, holder);
+    unpaired_.emplace(lock.mode, name.bytes, std::nullopt, serial, holder);
   }
-  return unpaired_.end();
 }
 
-std::vector<Key> FailedLocks::pair_off(QueuedCall& call, const HeldLocks& held) {
+// Returns its call.
+std::optional<uint64_t> FailedLocks::take_latest(uint64_t before, LockMode mode, const Key& name,
+                                                 std::optional<HolderId> of) {
+  const auto later = unpaired_.lower_bound({mode, name.bytes, of, before, {}});
+  if (later == unpaired_.begin()) return std::nullopt;
+  const auto [its_mode, its_name, under, serial, holder] = *std::prev(later);
+  if (its_mode != mode || its_name != name.bytes || under != of) return std::nullopt;
+  unpaired_.erase(unpaired_.find({mode, name.bytes, holder, serial, holder}));
+  unpaired_.erase(unpaired_.find({mode, name.bytes, std::nullopt, serial, holder}));
+  return serial;
+}
+
+std::vector<Key> FailedLocks::pair_off(QueuedCall& call, absl::FunctionRef<bool(const Key&)> handed_on) {
   auto& unlock = std::get<Unlock>(std::get<Command>(call.work));
-  const HolderId holder = call.holder.id;
   std::vector<Key> paired;
+  if (empty()) return paired;
   std::erase_if(unlock.names, [&](const Key& name) {
-    const auto only_of = held.has(name, unlock.mode, holder) ? std::optional(holder) : std::nullopt;
-    const auto latest = latest_before(call.serial, unlock.mode, name, only_of);
-    if (latest == unpaired_.end()) return false;
-    const auto found = failures_.find(std::get<uint64_t>(*latest));
-    unpaired_.erase(latest);
+    std::optional<uint64_t> lock = take_latest(call.serial, unlock.mode, name, call.holder.id);
+    if (!lock && handed_on(name)) lock = take_latest(call.serial, unlock.mode, name, std::nullopt);
+    const auto found = lock ? failures_.find(*lock) : failures_.end();
     if (found == failures_.end()) return false;
     found->second.withdrawn |= --found->second.unpaired == 0;
     paired.push_back(name);
@@ -104,7 +106,10 @@ void FailedLocks::forget(uint64_t serial) {
 
 void FailedLocks::forget_names(const Failure& failure, uint64_t serial) {
   for (const Lock& lock : failure.locks) {
-    for (const Key& name : lock.names) unpaired_.erase({lock.mode, name.bytes, serial, failure.holder});
+    for (const Key& name : lock.names) {
+      unpaired_.erase({lock.mode, name.bytes, failure.holder, serial, failure.holder});
+      unpaired_.erase({lock.mode, name.bytes, std::nullopt, serial, failure.holder});
+    }
   }
 }
 

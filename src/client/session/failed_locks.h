@@ -1,12 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 #include <tuple>
 #include <vector>
 
 #include "client/session/call.h"
-#include "client/session/held_locks.h"
 
 namespace larch::client {
 
@@ -31,8 +32,8 @@ class FailedLocks {
   // that try again would abort each other for ever.
   bool aborts(const QueuedCall& call);
   // Takes out of an unlock the names that earlier calls failed to lock, each once, and returns them.
-  // A name that its holder has pairs only with that holder's own calls.
-  std::vector<Key> pair_off(QueuedCall& call, const HeldLocks& held);
+  // Each pairs with its own holder's latest call. Only one that was `handed_on` may pair with another's.
+  std::vector<Key> pair_off(QueuedCall& call, absl::FunctionRef<bool(const Key&)> handed_on);
 
  private:
   struct Failure {
@@ -42,11 +43,13 @@ class FailedLocks {
     bool withdrawn = false;
     size_t unpaired = 0;  // Of its names.
   };
-  using Name = std::tuple<LockMode, std::string, uint64_t, HolderId>;
+  // Each is there twice, under its holder and under none.
+  using Name = std::tuple<LockMode, std::string, std::optional<HolderId>, uint64_t, HolderId>;
 
   bool is_over(uint64_t serial) const;
-  std::multiset<Name>::iterator latest_before(uint64_t serial, LockMode mode, const Key& name,
-                                              std::optional<HolderId> only_of = {});
+  void add_names(const Lock& lock, uint64_t serial, HolderId holder);
+  std::optional<uint64_t> take_latest(uint64_t before, LockMode mode, const Key& name,
+                                      std::optional<HolderId> of);
   void forget(uint64_t serial);
   void forget_names(const Failure& failure, uint64_t serial);
 

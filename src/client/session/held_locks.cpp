@@ -12,12 +12,19 @@ namespace {
 constexpr size_t kMostNamesWhileCovering =
     10'000;  // Far from the limit of a session, which the cluster applies.
 
+void append_name(std::vector<Unlock>& unlocks, Key name, LockMode mode) {
+  if (unlocks.empty() || unlocks.back().mode != mode || unlocks.back().names.size() == kMaxLockNames)
+    unlocks.push_back({.mode = mode});
+  unlocks.back().names.push_back(std::move(name));
+}
+
 }  // namespace
 
 void HeldLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call, bool is_orphan,
-                           HolderId holder) {
+                           Holder holder) {
   for (const Key& name : lock.names) {
-    Hold& hold = add_holder(name, lock.mode, holder);
+    Hold& hold = holds(lock.mode)[name.bytes];
+    add_count(hold, {holder.id, holder.is_scope});
     ++hold.in_cluster;
     if (!is_orphan) hold.fence = {grant.number};
     hold.after_expiry = grant.flag;
@@ -25,61 +32,92 @@ void HeldLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call,
   }
 }
 
-HeldLocks::Hold& HeldLocks::add_holder(const Key& name, LockMode mode, HolderId holder) {
-  only_holder_ = empty() || only_holder_ == holder ? std::optional(holder) : std::nullopt;
-  Hold& hold = holds(mode)[name.bytes];
-  hold.holders.push_back(holder);
-  return hold;
+void HeldLocks::add_count(Hold& hold, Count count) {
+  hold.counts.insert(std::ranges::upper_bound(hold.counts, count), count);
+  ++counts_[count.holder];
+  if (count.is_scope) ++of_scopes_;
 }
 
-// If a third party unlocks for one of several sharers, nobody can tell whose the rest are.
-void HeldLocks::remove_holder(Hold& hold, HolderId holder) {
-  auto& holders = hold.holders;
-  LARCH_CHECK(holders.size() == hold.covered + hold.in_cluster);
-  if (const auto own = std::find(holders.rbegin(), holders.rend(), holder); own != holders.rend()) {
-    std::swap(*own, holders.back());
-  } else if (std::ranges::adjacent_find(holders, std::not_equal_to()) != holders.end()) {
-    std::ranges::fill(holders, HolderId{});
+bool HeldLocks::remove_count(Hold& hold, Count count) {
+  const auto* after = std::ranges::upper_bound(hold.counts, count);
+  if (after == hold.counts.begin() || *(after - 1) != count) return false;
+  hold.counts.erase(after - 1);
+  if (--counts_[count.holder] == 0) counts_.erase(count.holder);
+  if (count.is_scope) --of_scopes_;
+  return true;
+}
+
+// If a third party unlocks for one of several sharers, nobody can tell whose the other bare counts are.
+bool HeldLocks::take_count(Hold& hold, Holder holder) {
+  LARCH_CHECK(hold.counts.size() == hold.covered + hold.in_cluster);
+  if (remove_count(hold, {holder.id, holder.is_scope}) || remove_count(hold, {holder.id, !holder.is_scope}))
+    return true;
+  if (holder.is_scope) return false;
+  if (remove_count(hold, {})) return true;
+  std::vector<Count> bare;
+  std::ranges::remove_copy_if(hold.counts, std::back_inserter(bare), &Count::is_scope);
+  if (bare.empty() || bare.front() == bare.back()) return !bare.empty() && remove_count(hold, bare.front());
+  for (const Count& count : bare) remove_count(hold, count);
+  for (size_t left = 1; left < bare.size(); ++left) add_count(hold, {});
+  return true;
+}
+
+void HeldLocks::bind_to_scope(const Unlock& grant, HolderId holder) {
+  for (const Key& name : grant.names) {
+    const auto found = holds(grant.mode).find(name.bytes);
+    if (found != holds(grant.mode).end() && remove_count(found->second, {holder}))
+      add_count(found->second, {holder, true});
   }
-  holders.pop_back();
 }
 
-std::vector<HolderId> HeldLocks::rivals_of(const Lock& lock, HolderId holder) const {
-  std::vector<HolderId> rivals;
-  if (only_holder_ == holder) return rivals;
-  const auto note = [&](const Hold& hold) {
-    std::ranges::remove_copy(hold.holders, std::back_inserter(rivals), holder);
-  };
-  const auto search = [&](const Holds& held, std::string_view name) {
-    for (size_t end = name.find('\0'); end < name.size() - 1; end = name.find('\0', end + 1)) {
-      if (const auto above = held.find(name.substr(0, end + 1)); above != held.end()) note(above->second);
+bool HeldLocks::any_rival(std::string_view name, LockMode mode, std::optional<HolderId> holder,
+                          absl::FunctionRef<bool(HolderId)> test) const {
+  if (holder && are_all_of(*holder)) return false;
+  return holds_.any_against(name, mode, [&](const auto& /*name*/, LockMode /*mode*/, const Hold& hold) {
+    for (const auto* at = hold.counts.begin(); at != hold.counts.end();
+         at = std::upper_bound(at, hold.counts.end(), Count{at->holder, true})) {
+      if (at->holder != holder && test(at->holder)) return true;
     }
-    for (auto at = held.lower_bound(name); at != held.end() && at->first.starts_with(name); ++at)
-      note(at->second);
-  };
-  for (const Key& name : lock.names) {
-    search(exclusive_, name.bytes);
-    if (lock.mode == LockMode::exclusive) search(shared_, name.bytes);
-  }
-  return rivals;
+    return false;
+  });
+}
+
+bool HeldLocks::has_rival(const Key& name, LockMode mode, HolderId holder) const {
+  return any_rival(name.bytes, mode, holder, [](HolderId /*any*/) { return true; });
+}
+
+bool HeldLocks::has_rival(const Lock& lock, HolderId holder) const {
+  return std::ranges::any_of(lock.names, [&](const Key& name) { return has_rival(name, lock.mode, holder); });
 }
 
 bool HeldLocks::has(const Key& name, LockMode mode, HolderId holder) const {
   const auto found = holds(mode).find(name.bytes);
-  return found != holds(mode).end() && std::ranges::count(found->second.holders, holder) > 0;
+  return found != holds(mode).end() &&
+         std::ranges::binary_search(found->second.counts, holder, {}, &Count::holder);
 }
 
-bool HeldLocks::has_any(HolderId holder) const {
-  const auto is_its = [holder](const auto& each) {
-    return std::ranges::count(each.second.holders, holder) > 0;
-  };
-  return std::ranges::any_of(exclusive_, is_its) || std::ranges::any_of(shared_, is_its);
+bool HeldLocks::would_take_anothers(const Key& name, LockMode mode, HolderId holder) const {
+  return has(name, mode) && !has(name, mode, holder) && !has(name, mode, HolderId{}) &&
+         !std::ranges::all_of(holds(mode).at(name.bytes).counts, &Count::is_scope);
+}
+
+std::vector<Unlock> HeldLocks::all_for(HolderId holder) const {
+  const bool has_own = has_any(holder);
+  std::vector<Unlock> unlocks;
+  for (const LockMode mode : {LockMode::exclusive, LockMode::shared}) {
+    for (const auto& [name, hold] : holds(mode)) {
+      for (const Count& count : hold.counts) {
+        if (has_own ? count.holder == holder : !count.is_scope) append_name(unlocks, {name}, mode);
+      }
+    }
+  }
+  return unlocks;
 }
 
 std::vector<Key> HeldLocks::take_warned(uint64_t call) {
   std::vector<Key> names;
   if (call == 0) return names;
-  for (auto& [name, hold] : exclusive_) {
+  for (auto& [name, hold] : holds_.exclusive) {
     if (hold.warned_call != call) continue;
     hold.warned_call = 0;
     names.push_back({name});
@@ -106,16 +144,16 @@ const HeldLocks::Hold* HeldLocks::cover_of(std::string_view name, LockMode mode)
     return found != holds.end() && found->second.in_cluster > 0 ? &found->second : nullptr;
   };
   for (size_t end = name.find('\0'); end != std::string_view::npos; end = name.find('\0', end + 1)) {
-    if (const Hold* cover = in_cluster(exclusive_, name.substr(0, end + 1))) return cover;
+    if (const Hold* cover = in_cluster(holds_.exclusive, name.substr(0, end + 1))) return cover;
   }
-  return mode == LockMode::shared ? in_cluster(shared_, name) : nullptr;
+  return mode == LockMode::shared ? in_cluster(holds_.shared, name) : nullptr;
 }
 
-std::optional<Result> HeldLocks::take_covered(const Lock& lock, HolderId holder) {
+std::optional<Result> HeldLocks::take_covered(const Lock& lock, Holder holder) {
   // So that one call can always hand them all to the cluster.
   if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
-  if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
-  if (would_pass_count_limit(lock) || !rivals_of(lock, holder).empty()) return std::nullopt;
+  if (holds_.exclusive.size() + holds_.shared.size() > kMostNamesWhileCovering) return std::nullopt;
+  if (would_pass_count_limit(lock) || has_rival(lock, holder.id)) return std::nullopt;
   Result grant;
   Fence fence;
   for (const Key& name : lock.names) {
@@ -126,7 +164,8 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock, HolderId holder)
     grant.flag = grant.flag || cover->after_expiry;
   }
   for (const Key& name : lock.names) {
-    Hold& hold = add_holder(name, lock.mode, holder);
+    Hold& hold = holds(lock.mode)[name.bytes];
+    add_count(hold, {holder.id, holder.is_scope});
     ++hold.covered;
     hold.fence = fence;
     hold.after_expiry = grant.flag;
@@ -144,15 +183,15 @@ bool HeldLocks::is_covered(const Unlock& unlock) const {
          });
 }
 
-Batch HeldLocks::release(const Unlock& unlock, HolderId holder) {
+Batch HeldLocks::release(const Unlock& unlock, Holder holder) {
   Holds& held = holds(unlock.mode);
   Unlock rest{.mode = unlock.mode};
   for (const Key& name : unlock.names) {
     const auto found = held.find(name.bytes);
+    if (found != held.end() && !take_count(found->second, holder)) continue;
     if (found == held.end() || found->second.covered == 0) rest.names.push_back(name);
     if (found == held.end()) continue;
     Hold& hold = found->second;
-    remove_holder(hold, holder);
     if (hold.covered > 0) {
       --hold.covered;
       --covered_;
@@ -201,18 +240,19 @@ Batch HeldLocks::release_all() {
 
 std::vector<Span> HeldLocks::take_spans_to_free() {
   std::vector<Span> spans = std::exchange(released_, {});
-  for (const Holds* holds : {&exclusive_, &shared_}) {
+  for (const Holds* holds : {&holds_.exclusive, &holds_.shared}) {
     for (const auto& [name, hold] : *holds) spans.push_back(Span::subtree({name}));
   }
   return coarsened(united(std::move(spans)), {kMostFreedSpans, 4 << 10});
 }
 
-std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps) const {
-  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {}, false, {});
+std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps, Holder holder) const {
+  if (covered_ == 0 && are_all_of(holder.id)) return steps;
+  return HeldLocks(*this).on_committed(steps, {}, false, holder);
 }
 
 std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence, bool is_orphan,
-                                              HolderId holder) {
+                                              Holder holder) {
   std::vector<LockStep> sent;
   const Result grant{.number = fence.value};
   for (const LockStep& step : steps) {

@@ -11,13 +11,24 @@ using HolderId = Id<struct HolderTag>;
 
 struct Holder {
   HolderId id;
-  bool may_wait = true;  // For another holder. Not if that would stop the other, or let a call pass its lock.
+  // It makes the call itself, and so may wait for another holder. Not if that would stop the other, or if
+  // the call is only made for it, and has no place among its own.
+  bool is_caller = true;
+  // The call is a scope's, such as a ScopedLock's. No other holder frees that count, and the scope's end
+  // frees no other holder's.
+  bool is_scope = false;
 };
+
+// Rather than a thread. The program says when it runs, and so a lock call that is its last is awaited.
+inline bool is_task(HolderId holder) { return holder.value >> 63 == 0; }
 
 // For whom this thread's calls are made: itself, unless it acts for another.
 Holder current_holder();
 // From now on this thread acts for the program's task of that number, or with zero for itself.
 void act_for_task(uint64_t task);
+
+// The current holder, for a call of one of its scopes.
+inline Holder current_scope() { return {current_holder().id, current_holder().is_caller, true}; }
 
 class ActingFor {
  public:

@@ -88,7 +88,7 @@ void Session::add(Work work, Callback done, Terms terms) {
   const bool is_lock = command != nullptr && std::holds_alternative<Lock>(*command);
   if (is_lock && calls_.size() >= kMaxQueuedCalls) refusal = no_room();
   if (is_lock) ++undecided_locks_;
-  if (is_caller_in_line()) rejoin(waiting_holders_.at(caller().id));
+  leave_line();
 
   Call call{std::move(work), std::move(done), std::move(refusal)};
   begin_wait();
@@ -102,6 +102,7 @@ void Session::add(Work work, Callback done, Terms terms) {
   call.ticket = std::move(terms.ticket);
   if (terms.scope) join_scope(call, std::move(terms.scope));
   if (terms.refusal) call.result = std::move(terms.refusal);
+  line_.on_made(call);
   enqueue(std::move(call));
 }
 
@@ -127,7 +128,7 @@ void Session::keep_place(Work work, std::optional<Result> refusal, Callback done
   Call call{std::move(work), std::move(done), std::move(refusal), open_place_->serial, open_place_->ticket};
   call.stands_alone = true;
   call.lasting = lasting;
-  call.holder = open_place_->holder;
+  call.holder = caller().id ? caller() : open_place_->holder;
   if (call.is_write()) ++writes_made_;
   if (open_place_->is_given_up) return give_up_in_place(std::move(call));
   LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
@@ -278,7 +279,7 @@ void Session::end(Phase phase, Result refusal) {
 
 void Session::run() {
   // Stays marked as runnable meanwhile, since calls that its callbacks make are sent below.
-  if (ended()) move_line();
+  if (ended()) move_line(core_.now());
   if (abandoning_) drop_calls();
   if (tell_untold() || report_state() || deliver()) {
     runnable_ = false;
@@ -297,7 +298,7 @@ void Session::run() {
   runnable_ = false;
   if (overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_) core_.schedule(*this);
   if (!abandoning_ && untold_.empty()) transmit(now);  // Those may yet put steps in their places.
-  move_line();
+  move_line(now);
   publish_idleness();
   set_timer(now);
   check_invariants();
@@ -351,23 +352,22 @@ bool Session::deliver() {
     if (calls_.empty() || abandoning_) return false;
     if (goes_again(calls_.front()) && !resend_refused_writes()) return false;
     if (step_aside()) continue;
+    if (!calls_.front().result && !ended() && meets_anothers(calls_.front())) spare_anothers();
     if (!calls_.front().result) answer_locally(calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = take_front();
     note_parts(call);
-    if (call.is_orphan) undo_orphan(call);
+    if (call.is_orphan || call.is_dropped) undo_grant(call);
     just_warned_ = false;
     if (call.number && call.is<Lock>() && call.result->ok() && call.result->flag) note_warning(call);
     if (call.is_orphan) continue;
     if (call.is<Lock>()) --undecided_locks_;
     if (!call.result->ok() && call.is_lock_call()) {
-      if (!call.failure_noted && !ended()) {
-        note_failure(call);
-        abort_from(calls_.begin());
-      }
+      if (!ended()) on_lock_failed(call, calls_.begin());
       failed_locks_.on_called_back(call.serial);
     }
+    if (call.is<Lock>()) line_.on_ended(call);
     if (!call.is_command()) open_place_ = {call.serial, call.ticket, call.awaited_in, call.holder};
     if (call.done && (call.lasting || !silent_)) call.done(std::move(*call.result));
     open_place_.reset();
@@ -398,10 +398,15 @@ QueuedCall Session::take_front() {
   if (!result.ok()) return call;
   if (call.is<CloseSession>()) end(Phase::closed, closed());
   if (const auto* lock = call.command<Lock>()) {
-    LARCH_CHECK(locks_.rivals_of(*lock, call.holder.id).empty());
-    locks_.on_granted(*lock, result, call.serial, call.is_orphan, call.holder.id);
+    LARCH_CHECK(!locks_.has_rival(*lock, call.holder.id));
+    locks_.on_granted(*lock, result, call.serial, call.is_orphan, call.holder);
+    // Its caller may never see the grant.
+    call.cancelling ? refusals_.on_failed(*lock, call.holder.id)
+                    : refusals_.on_granted(*lock, call.holder.id);
   }
-  locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan, call.holder.id);
+  if (call.lock_steps.empty()) return call;
+  locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan, call.holder);
+  line_.on_any_freed();
   return call;
 }
 

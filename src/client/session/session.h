@@ -13,6 +13,8 @@
 #include "client/session/held_locks.h"
 #include "client/session/labels.h"
 #include "client/session/lease.h"
+#include "client/session/line.h"
+#include "client/session/refusals.h"
 #include "usage/meter.h"
 #include "usage/trail.h"
 
@@ -74,12 +76,17 @@ class Session {
   void hear(const Receipt& receipt, Status status);
   void hear_warning(uint64_t serial) { unheard_warnings_.erase(serial); }
   void begin_wait();
+  void on_awaited(uint64_t serial);  // The caller can make no other call meanwhile.
   bool has_lock_in_doubt() { return undecided_locks_ > 0 || failed_locks_.remain() || is_caller_in_line(); }
   uint64_t writes_made() const { return writes_made_; }
   size_t count_of(const Key& name, LockMode mode) const { return locks_.count_of(name, mode); }
   void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning);
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
+  // The same, but its callback always does, with `cancelled`. The program need not read that, and a grant
+  // that was on its way is given back.
+  void drop_lock(uint64_t serial);
+  void bind_to_scope(const Unlock& grant) { locks_.bind_to_scope(grant, caller().id); }
   void keep_turn_until(Instant end);
   void abandon();
   void silence() { silent_ = true; }  // No callback of the program's follows.
@@ -143,11 +150,6 @@ class Session {
     std::optional<uint64_t> failed_lock;
     std::optional<uint64_t> place;  // The serial of a read or a turn that was given up.
   };
-  struct Waiter {
-    Call call;
-    Instant ends;
-    bool is_told = false;  // Of its failure.
-  };
   static constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
   enum class Phase { opening, open, expired, closed };
 
@@ -184,10 +186,13 @@ class Session {
 
   // In session_aborts.cpp.
   static Result aborted();
-  void note_failure(Call& call);
+  void note_failure(Call& call, bool was_aborted = false);
+  void on_lock_failed(Call& call, const std::deque<Call>::iterator& behind);
   void abort_from(const std::deque<Call>::iterator& first);
   void abort(Call& call);
   bool gives_back(Call& call);
+  bool was_handed(const Call& unlock, const Key& name) const;
+  std::deque<Call>::iterator find_lock(uint64_t serial);
   void cancel(Call& lock);
   void note_warning(const Call& granted);
   void keep_warning(uint64_t serial, const std::deque<Call>::iterator& before, bool as_orphan);
@@ -195,19 +200,33 @@ class Session {
 
   // In session_sharing.cpp.
   Holder caller() const;
-  bool is_caller_in_line() const { return !line_.empty() && waiting_holders_.contains(caller().id); }
+  bool is_caller_in_line() const;
   bool is_held_by_another(const Call& call) const;
-  bool is_behind_waiter(const Call& call) const;
   static Result refusal_to_wait(const Call& call);
-  bool step_aside();  // The first call does, if it must and can.
-  bool closes_ring(const Call& waiting) const;
-  void move_line();
-  Waiter leave_line(uint64_t serial);
+  void leave_line();
   void rejoin(uint64_t serial);
+  static void note_timeout(Call& call, Instant start);
+  Instant end_of_wait(Call& call, Instant now) const;
+  bool take_back();
+  bool step_aside();  // The first call does, if it must and can.
+  void end_wait(uint64_t serial, Result failure);
+  void on_wait_over(uint64_t serial, Instant now);
+  void move_line(Instant now);
+  Instant make_way(Instant now);
+
+  // In session_unlocks.cpp.
+  bool is_stray(const Key& name, LockMode mode, HolderId holder) const;
+  bool meets_anothers(const Command& command, HolderId holder) const;
+  bool meets_anothers(const Call& call) const {
+    return call.is_unlock() && !call.settled && meets_anothers(std::get<Command>(call.work), call.holder.id);
+  }
+  void spare_anothers();
+  Batch free_counts(Unlock unlock, Holder holder);
 
   // In session_deferral.cpp.
   bool has_only_batches() const { return !has_orphans() && untold_.empty() && batches_ == calls_.size(); }
-  Batch batch_for(Command&& command, HolderId holder);
+  Batch batch_for(Command&& command, Holder holder);
+  std::optional<Result> take_covered(const Lock& lock, Holder holder);
   void accept(Instant now, Batch&& batch);
   void send_batch_now();
   void join_scope(Call& call, DeferredScope scope);
@@ -224,7 +243,7 @@ class Session {
   void give_up_in_place(Call step);
   void note_parts(Call& call);
   bool goes_again(const Call& call) const;
-  void undo_orphan(const Call& call);
+  void undo_grant(const Call& call);
   bool must_let_go() const;
   bool resend_refused_writes();
   void drop_calls();
@@ -268,10 +287,9 @@ class Session {
   usage::Trail trail_;
   HeldLocks locks_;
   FailedLocks failed_locks_;
-  // The lock calls that wait for other holders, by serial. Each is the last call of its own holder.
-  std::map<uint64_t, Waiter> line_;
-  std::map<HolderId, uint64_t> waiting_holders_;
-  std::weak_ptr<const Lock> recalled_;  // One at a time goes back to the queue, and stays first in line.
+  Refusals refusals_;
+  Line line_{locks_};
+  Instant rest_until_;  // Of the calls in the line that were withdrawn.
   Instant line_due_ = kNever;
   std::set<uint64_t>
       unheard_warnings_;  // The grants whose tickets have yet to tell the program of an expiry.

@@ -14,8 +14,20 @@ Result cancelled() { return Result::failure(Status::cancelled, "the lock call wa
 
 Result Session::aborted() { return Result::failure(Status::aborted, "an earlier lock call failed"); }
 
-void Session::note_failure(Call& call) {
-  if (!std::exchange(call.failure_noted, true)) failed_locks_.on_failed(call, /*aborted=*/false);
+void Session::note_failure(Call& call, bool was_aborted) {
+  if (std::exchange(call.failure_noted, true)) return;
+  failed_locks_.on_failed(call, was_aborted);
+  if (const auto* lock = call.command<Lock>()) refusals_.on_failed(*lock, call.holder.id);
+}
+
+void Session::on_lock_failed(Call& call, const std::deque<Call>::iterator& behind) {
+  if (call.failure_noted) return;
+  if (line_.is_awaited(call)) {
+    refusals_.on_failed(*call.command<Lock>(), call.holder.id);
+    return line_.keep_unread(call);
+  }
+  note_failure(call);
+  abort_from(behind);
 }
 
 void Session::abort_from(const std::deque<Call>::iterator& first) {
@@ -23,8 +35,7 @@ void Session::abort_from(const std::deque<Call>::iterator& first) {
 }
 
 void Session::abort(Call& call) {
-  if (call.is_lock_call() && !std::exchange(call.failure_noted, true))
-    failed_locks_.on_failed(call, /*aborted=*/true);
+  if (call.is_lock_call()) note_failure(call, /*was_aborted=*/true);
   if (call.result) return;
   call.behind_failure = true;
   if (!gives_back(call) && !call.stands_alone) call.result = aborted();
@@ -38,7 +49,8 @@ bool Session::gives_back(Call& call) {
   if (auto* unlock = std::get_if<Unlock>(command)) {
     if (call.stands_alone) return !unlock->names.empty();
     // A name that is held as well may be meant for that hold, and then `ok` for the others would be untrue.
-    const std::vector<Key> paired = failed_locks_.pair_off(call, locks_);
+    const std::vector<Key> paired =
+        failed_locks_.pair_off(call, [&](const Key& name) { return was_handed(call, name); });
     return !unlock->names.empty() &&
            std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
   }
@@ -46,10 +58,22 @@ bool Session::gives_back(Call& call) {
   return call.is<UnlockAll, CloseSession, CloseView, RestoreWarning>();
 }
 
+// Whether an unlock's holder neither has the name nor has asked for it, so that it is another's lock.
+bool Session::was_handed(const Call& unlock, const Key& name) const {
+  const HolderId holder = unlock.holder.id;
+  const LockMode mode = unlock.command<Unlock>()->mode;
+  if (locks_.has(name, mode, holder) || refusals_.has(holder, name, mode)) return false;
+  // The lock calls behind a failure are in FailedLocks.
+  for (auto call = calls_.begin(); call != calls_.end() && !call->behind_failure; ++call) {
+    const auto* lock = call->holder.id == holder ? call->command<Lock>() : nullptr;
+    if (lock != nullptr && lock->mode == mode && std::ranges::count(lock->names, name) > 0) return false;
+  }
+  return true;
+}
+
 void Session::hear(const Receipt& receipt, Status status) {
   if (receipt.is_own) {
-    if (const auto waiter = line_.find(receipt.serial); waiter != line_.end() && waiter->second.is_told)
-      leave_line(receipt.serial);
+    line_.take_unread(receipt.serial);
     failed_locks_.on_taken(receipt.serial);
     missed_.on_heard(receipt.serial);
     if (receipt.scope) receipt.scope->on_heard(receipt.serial);
@@ -67,9 +91,9 @@ void Session::cancel_lock() {
   };
   auto lock = std::ranges::find_if(calls_, is_waiting);
   if (lock == calls_.end()) {
-    const auto waiter =
-        std::ranges::find_if(line_, [](const auto& each) { return !each.second.call.result; });
-    return waiter != line_.end() ? cancel(waiter->second.call) : failed_locks_.on_cancelled({});
+    if (const auto waiting = line_.waiting(); !waiting.empty()) return cancel_lock(waiting.front());
+    leave_line();
+    return failed_locks_.on_cancelled({});
   }
   cancel(*lock);
   // That one may be granted all the same, and a close would then wait behind the next.
@@ -82,27 +106,45 @@ void Session::cancel_lock() {
 }
 
 void Session::cancel_lock(uint64_t serial) {
-  if (const auto waiter = line_.find(serial); waiter != line_.end()) return cancel(waiter->second.call);
+  if (Call* waiter = line_.find(serial)) {
+    cancel(*waiter);
+    return end_wait(serial, cancelled());
+  }
+  if (Call* unread = line_.find_unread(serial)) return cancel(*unread);
   if (serial == last_serial_) just_warned_ = false;
-  const auto close =
-      std::ranges::find_if(calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });
-  keep_warning(serial, close, close != calls_.end() && close->is_orphan);
   failed_locks_.on_cancelled(serial);
-  const auto lock = std::ranges::find_if(
-      calls_, [&](const Call& call) { return call.serial == serial && call.is<Lock>() && !call.is_orphan; });
-  if (lock == calls_.end()) return;
+  const auto lock = find_lock(serial);
+  if (lock == calls_.end()) {
+    const auto close = std::ranges::find_if(
+        calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });
+    return keep_warning(serial, close, close != calls_.end() && close->is_orphan);
+  }
   cancel(*lock);
   if (lock->number) return;
   // It may be behind a wait that has no end, so it is answered out of turn.
   Call call = std::move(*lock);
   const auto behind = calls_.erase(lock);
   --undecided_locks_;
-  if (!call.failure_noted) {
-    note_failure(call);
-    abort_from(behind);
-  }
+  on_lock_failed(call, behind);
+  line_.on_ended(call);
   failed_locks_.on_called_back(serial);
   if (call.done) call.done(std::move(call.result).value());
+}
+
+void Session::drop_lock(uint64_t serial) {
+  cancel_lock(serial);
+  if (const auto lock = find_lock(serial); lock != calls_.end() && !std::exchange(lock->is_dropped, true)) {
+    on_lock_failed(*lock, lock + 1);
+    lock->failure_noted = true;
+    line_.on_ended(*lock);
+    if (const Callback done = std::exchange(lock->done, {})) done(cancelled());
+  }
+  hear({serial, true}, Status::cancelled);
+}
+
+std::deque<QueuedCall>::iterator Session::find_lock(uint64_t serial) {
+  return std::ranges::find_if(
+      calls_, [&](const Call& call) { return call.serial == serial && call.is<Lock>() && !call.is_orphan; });
 }
 
 void Session::cancel(Call& lock) {

@@ -35,11 +35,11 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   if (core_.foresees_refusal(command)) return std::nullopt;
   just_warned_ = false;
 
-  const HolderId holder = caller().id;
-  if (lock != nullptr) return line_.empty() ? locks_.take_covered(*lock, holder) : std::nullopt;
+  const Holder holder = caller();
+  if (lock != nullptr) return line_.has_waiters() ? std::nullopt : take_covered(*lock, holder);
+  if (meets_anothers(command, holder.id)) return std::nullopt;
   if (unlock != nullptr && locks_.is_covered(*unlock)) {
-    locks_.release(*unlock, holder);
-    if (!line_.empty()) core_.schedule(*this);
+    free_counts(std::get<Unlock>(std::move(command)), holder);
   } else if (defers && unacknowledged_.may_be_unacknowledged()) {
     if (!frees_locks(command)) {
       on_new_write(scope);
@@ -52,13 +52,18 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   return Result{};
 }
 
-Batch Session::batch_for(Command&& command, HolderId holder) {
-  if (const auto* unlock = std::get_if<Unlock>(&command)) return locks_.release(*unlock, holder);
+std::optional<Result> Session::take_covered(const Lock& lock, Holder holder) {
+  std::optional<Result> grant = locks_.take_covered(lock, holder);
+  if (grant) refusals_.on_granted(lock, holder.id);
+  return grant;
+}
+
+Batch Session::batch_for(Command&& command, Holder holder) {
+  if (auto* unlock = std::get_if<Unlock>(&command)) return free_counts(std::move(*unlock), holder);
   if (auto* group = std::get_if<Atomic>(&command)) return {std::move(group->updates)};
   auto* update = std::get_if<Update>(&command);
-  if (update == nullptr) return locks_.release_all();
-  Batch batch;
-  batch.updates.push_back(std::move(*update));
+  Batch batch = update == nullptr ? locks_.release_all() : Batch{};
+  update == nullptr ? line_.on_any_freed() : batch.updates.push_back(std::move(*update));
   return batch;
 }
 
@@ -116,9 +121,12 @@ void Session::settle(Call& call) {
   if (call.scope == InScope::accepted) {
     command = simplest_form(std::get<Batch>(std::move(command)));
   } else if (call.is_unlock()) {
-    command = simplest_form(batch_for(std::move(command), call.holder.id));
+    command = simplest_form(batch_for(std::move(command), call.holder));
   } else if (auto* commit = std::get_if<Commit>(&command)) {
-    call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks));
+    call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks, call.holder));
+  } else if (call.times_out_at != kNever) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(call.times_out_at - core_.now());
+    std::get<Lock>(command).timeout = std::max(left, 0ms);
   }
   if (frees_every_lock(command)) call.frees = locks_.take_spans_to_free();
 }
@@ -128,9 +136,9 @@ void Session::answer_if_covered(Call& call) {
   const auto* unlock = call.command<Unlock>();
   if (call.settled || (lock == nullptr && unlock == nullptr) || state() != SessionState::live) return;
   if (lock != nullptr) {
-    call.result = locks_.take_covered(*lock, call.holder.id);
+    call.result = take_covered(*lock, call.holder);
   } else if (locks_.is_covered(*unlock)) {
-    locks_.release(*unlock, call.holder.id);
+    free_counts(*unlock, call.holder);
     call.result.emplace();
   }
 }

@@ -35,10 +35,13 @@ bool is_retry_of(const QueuedCall& earlier, const QueuedCall& call) {
 }  // namespace
 
 // Gives back what was granted to a caller who has gone.
-void Session::undo_orphan(const Call& call) {
+void Session::undo_grant(const Call& call) {
   if (!call.result->ok()) return;
   const auto undo = [&](Command command) {
-    calls_.insert(after_numbered(), {.work = std::move(command), .holder = call.holder, .is_orphan = true});
+    calls_.insert(after_numbered(), {.work = std::move(command),
+                                     .stands_alone = call.is_dropped,
+                                     .holder = call.holder,
+                                     .is_orphan = call.is_orphan});
   };
   for (Lock& lock : call.locks_taken()) undo(Unlock{std::move(lock.names), lock.mode});
   if (call.is<OpenView>()) undo(CloseView{ViewId{call.result->number}});
@@ -77,6 +80,7 @@ void Session::give_up() {
   for (Call& call : calls_) {
     const bool fails_as_lock = call.is_lock_call() && !call.is_orphan;
     if (fails_as_lock) note_failure(call);
+    if (call.is<Lock>()) line_.on_ended(call);
     const bool keep = call.is_orphan || call.number || call.scope == InScope::accepted ||
                       (!call.result && gives_back(call));
     if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
@@ -94,6 +98,7 @@ void Session::give_up() {
     call.is_orphan = true;
     if (keep && (kept.empty() || !is_retry_of(kept.back(), call))) kept.push_back(std::move(call));
   }
+  for (const uint64_t serial : line_.waiting()) end_wait(serial, given_up(false));
   for (Barrier& barrier : std::exchange(barriers_, {})) {
     (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
     untold_.push_back({std::move(barrier.done), given_up(true)});
@@ -135,6 +140,7 @@ void Session::drop_calls() {
       if (call.is<Lock>()) core_.send(wire::Cancel{credentials_, call.number});
       call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
     }
+    if (call.is<Lock>()) line_.on_ended(call);
     on_scoped_call_ended(call, call.result.value_or(refusal_));
     if (call.done) untold_.push_back({std::move(call.done), call.result.value_or(refusal_)});
   }

@@ -37,7 +37,7 @@ void Session::set_label(std::string label) {
   if (open_place_) first = std::min(first, open_place_->serial);
   trail_.set_label(label);
   // A call that has stepped aside is older than the queue's.
-  labels_.set(std::move(label), last_serial_, line_.empty() ? first : std::min(first, line_.begin()->first));
+  labels_.set(std::move(label), last_serial_, std::min(first, line_.first()));
 }
 
 void Session::add_label_to(wire::Ping& ping) {
@@ -121,17 +121,19 @@ void Session::send_requests(Instant now) {
     if (!call.number && (!call.is_command() || call.result || is_refused(call))) return;
     if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
     // It fails in its turn, or steps aside.
-    if (passes_count_limit(call) || is_held_by_another(call) || (i > 0 && is_behind_waiter(call))) return;
+    if (passes_count_limit(call) || is_held_by_another(call) || meets_anothers(call)) return;
+    if (i > 0 && line_.is_behind_waiter(call)) return;
     // A write whose caller has gone may be refused, and must then still come first.
     if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<RestoreWarning>()) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;
+    const bool is_cancelled = call.cancelling || call.makes_way;
     if (!call.result && !call.in_flight) {
       if (!core_.can_send(*this)) return;
       send_request(now, call);
-      if (call.cancelling) cancel_at_ = now;
+      if (is_cancelled) cancel_at_ = now;
     }
-    if (call.cancelling && !call.result && now >= cancel_at_) {
+    if (is_cancelled && !call.result && now >= cancel_at_) {
       core_.send(wire::Cancel{credentials_, call.number});
       cancel_at_ = now + kCancelPeriod;
     }

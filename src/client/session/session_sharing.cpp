@@ -3,10 +3,13 @@
 //
 // Such a call can't wait in the queue, where the holder's unlock would be behind it. So it steps aside into
 // a line, but only while its own holder has made no later call, which would otherwise pass it.
+//
+// A call that waits for another session holds up the queue too. If its holder awaits it, it is withdrawn
+// into the line when others' calls arrive, and asks again behind them. Its failure aborts none of them.
 #include <algorithm>
+#include <bit>
 #include <utility>
 
-#include "base/check.h"
 #include "base/parts.h"
 #include "client/loop/core.h"
 #include "client/session/session.h"
@@ -14,13 +17,11 @@
 namespace larch::client {
 namespace {
 
-bool contend(const Lock& one, const Lock& other) {
-  const auto overlap = [](const Key& left, const Key& right) {
-    return left.contains(right) || right.contains(left);
-  };
-  return (one.mode == LockMode::exclusive || other.mode == LockMode::exclusive) &&
-         std::ranges::find_first_of(one.names, other.names, overlap) != one.names.end();
-}
+// A withdrawal loses the call's place in the cluster's queue. So every second stay is twice as long, every
+// fourth four times, and so on: the others seldom wait long, and a slow queue is got through in the end.
+constexpr Duration kShortestStay = 10ms;
+constexpr int kMostDoublings = 7;
+constexpr Duration kLongestRest = 100ms;
 
 Result held_by_another(Status status, const std::string& more = "") {
   return Result::failure(status, "another thread or task of this session holds that lock" + more);
@@ -30,26 +31,17 @@ Result held_by_another(Status status, const std::string& more = "") {
 
 Holder Session::caller() const { return options_.has_one_holder ? Holder{} : current_holder(); }
 
+bool Session::is_caller_in_line() const {
+  return !line_.empty() && (line_.waiting_of(caller().id) || line_.unread_of(caller().id));
+}
+
 bool Session::is_held_by_another(const Call& call) const {
   bool is_held = false;
-  const auto test = [&](const Lock& lock) { is_held |= !locks_.rivals_of(lock, call.holder.id).empty(); };
+  const auto test = [&](const Lock& lock) { is_held |= locks_.has_rival(lock, call.holder.id); };
   if (call.number) return false;
   if (const auto* lock = call.command<Lock>()) test(*lock);
   if (const auto* commit = call.command<Commit>()) for_each_part<Lock>(commit->locks, test);
   return is_held;
-}
-
-// A holder of any lock passes the line, since those in it may be waiting for that one.
-bool Session::is_behind_waiter(const Call& call) const {
-  const auto* lock = call.command<Lock>();
-  if (lock == nullptr || call.number || (line_.empty() && recalled_.expired())) return false;
-  const auto is_in_way = [&](const auto& each) {
-    return !each.second.call.result && contend(*each.second.call.template command<Lock>(), *lock);
-  };
-  const auto recalled = recalled_.lock();
-  return ((recalled && recalled != call.recall && contend(*recalled, *lock)) ||
-          std::any_of(line_.begin(), line_.lower_bound(call.serial), is_in_way)) &&
-         !locks_.has_any(call.holder.id);
 }
 
 Result Session::refusal_to_wait(const Call& call) {
@@ -60,86 +52,118 @@ Result Session::refusal_to_wait(const Call& call) {
                          "while it blocks an event loop");
 }
 
-bool Session::step_aside() {
-  Call& call = calls_.front();
-  const HolderId holder = call.holder.id;
-  if (call.result || ended() || !call.is<Lock>() || call.lasting || !call.holder.may_wait) return false;
-  if (!is_held_by_another(call) && !is_behind_waiter(call)) return false;
-  const auto is_its_own = [holder](const Call& later) { return later.holder.id == holder; };
-  if (std::any_of(calls_.begin() + 1, calls_.end(), is_its_own)) return false;
-
-  const auto& timeout = call.command<Lock>()->timeout;
-  const std::optional<Duration> patience =
-      timeout ? std::min<std::chrono::milliseconds>(*timeout, kLongestTimedWait)
-              : std::optional<Duration>(options_.give_up_after);
-  const Instant ends = patience ? core_.now() + std::min<Duration>(*patience, kLongestTimedWait) : kNever;
-  const uint64_t serial = call.serial;
-  call.recall.reset();
-  --undecided_locks_;
-  const bool is_its_first = waiting_holders_.emplace(holder, serial).second;
-  LARCH_CHECK(is_its_first);
-  Call& waiting = line_.emplace(serial, Waiter{take_out_front(), ends}).first->second.call;
-  if (closes_ring(waiting))
-    waiting.result = held_by_another(Status::deadlock, ", and waits for one of the caller's");
-  return true;
+void Session::on_awaited(uint64_t serial) {
+  if (line_.on_awaited(caller().id, serial)) core_.schedule(*this);
 }
 
-bool Session::closes_ring(const Call& waiting) const {
-  std::set<HolderId> seen;
-  for (std::vector<const Call*> due{&waiting}; !due.empty();) {
-    const Call& next = *due.back();
-    due.pop_back();
-    for (const HolderId rival : locks_.rivals_of(*next.command<Lock>(), next.holder.id)) {
-      if (rival == waiting.holder.id) return true;
-      const auto found = waiting_holders_.find(rival);
-      if (found == waiting_holders_.end() || !seen.insert(rival).second) continue;
-      if (const Call& call = line_.at(found->second).call; !call.result) due.push_back(&call);
-    }
+// The caller is about to make a call, which must not pass its own lock call.
+void Session::leave_line() {
+  const Holder holder = caller();
+  if (line_.empty() || !holder.is_caller) return;
+  if (const auto serial = line_.waiting_of(holder.id)) rejoin(*serial);
+  if (const auto serial = line_.unread_of(holder.id)) {
+    Call unread = line_.take_unread(*serial).value();
+    note_failure(unread);
   }
-  return false;
-}
-
-void Session::move_line() {
-  line_due_ = kNever;
-  if (line_.empty()) return;
-  const Instant now = core_.now();
-  for (auto next = line_.begin(); next != line_.end();) {
-    auto& [call, ends, is_told] = (next++)->second;
-    if (!call.result &&
-        (ended() || (recalled_.expired() && !is_held_by_another(call) && !is_behind_waiter(call)))) {
-      rejoin(call.serial);
-      continue;
-    }
-    if (!call.result && now >= ends) {
-      call.result = call.command<Lock>()->timeout
-                        ? held_by_another(Status::lock_timeout)
-                        : held_by_another(Status::unavailable, ", and the session's timeout has passed");
-    }
-    if (!call.result) line_due_ = std::min(line_due_, ends);
-    if (!call.result || std::exchange(is_told, true)) continue;
-    // This failure aborts nobody else's calls. It stays until it is read, in case its holder goes on blind.
-    untold_.push_back({std::exchange(call.done, {}), *call.result});
-    core_.schedule(*this);
-    if (!call.ticket) leave_line(call.serial);
-  }
-}
-
-Session::Waiter Session::leave_line(uint64_t serial) {
-  Waiter waiter = std::move(line_.extract(serial).mapped());
-  waiting_holders_.erase(waiter.call.holder.id);
-  return waiter;
 }
 
 // From here on it is as any other lock call.
 void Session::rejoin(uint64_t serial) {
-  auto [call, ends, is_told] = leave_line(serial);
-  if (is_told) return note_failure(call);
-  auto& lock = std::get<Lock>(std::get<Command>(call.work));
-  if (lock.timeout)
-    lock.timeout = std::max(std::chrono::ceil<std::chrono::milliseconds>(ends - core_.now()), 0ms);
-  if (recalled_.expired()) recalled_ = call.recall = std::make_shared<const Lock>(lock);
   ++undecided_locks_;
-  enqueue(std::move(call));
+  enqueue(line_.take_out(serial));
+}
+
+void Session::note_timeout(Call& call, Instant start) {
+  const auto& timeout = call.command<Lock>()->timeout;
+  if (timeout && call.times_out_at == kNever)
+    call.times_out_at = start + std::min<std::chrono::milliseconds>(*timeout, kLongestTimedWait);
+}
+
+// A wait for a holder that awaits the waiter can't be seen, so one with no timeout ends at the session's.
+Instant Session::end_of_wait(Call& call, Instant now) const {
+  note_timeout(call, now);
+  call.was_held_by_another = is_held_by_another(call);
+  if (call.times_out_at != kNever || !options_.give_up_after) return call.times_out_at;
+  return now + std::clamp<Duration>(*options_.give_up_after, 1ms, kLongestTimedWait);
+}
+
+// Whether the first call was withdrawn for the others' sake. If so, it is as if it had never been sent.
+bool Session::take_back() {
+  Call& call = calls_.front();
+  if (!call.makes_way || call.cancelling || !call.result || call.result->status != Status::cancelled)
+    return false;
+  confirmed_ = std::exchange(call.number, {});
+  note_timeout(call, call.sent_at);
+  call.result.reset();
+  call.makes_way = call.settled = false;
+  waiting_since_ = kNever;
+  const Duration rest = std::min<Duration>(kShortestStay * ++call.withdrawals, kLongestRest);
+  rest_until_ = core_.now() + rest / static_cast<int64_t>(line_.resting() + 1);
+  return true;
+}
+
+bool Session::step_aside() {
+  const bool is_withdrawn = take_back();
+  Call& call = calls_.front();
+  if (call.result || ended() || !call.is<Lock>() || !line_.is_last_of_holder(call)) return false;
+  if (!is_withdrawn && !is_held_by_another(call) && !line_.is_behind_waiter(call)) return false;
+
+  const uint64_t serial = call.serial;
+  const bool closes_ring = line_.closes_ring(call);
+  const Instant ends = end_of_wait(call, core_.now());
+  --undecided_locks_;
+  line_.enter(take_out_front(), ends, is_withdrawn);
+  if (closes_ring) end_wait(serial, held_by_another(Status::deadlock, ", and waits for one of the caller's"));
+  return true;
+}
+
+// This failure aborts nobody else's calls.
+void Session::end_wait(uint64_t serial, Result failure) {
+  Call call = line_.take_out(serial);
+  refusals_.on_failed(*call.command<Lock>(), call.holder.id);
+  line_.keep_unread(call);
+  line_.on_ended(call);
+  untold_.push_back({std::move(call.done), std::move(failure)});
+  core_.schedule(*this);
+}
+
+void Session::on_wait_over(uint64_t serial, Instant now) {
+  Call& call = *line_.find(serial);
+  if (call.times_out_at != kNever) {
+    if (!line_.is_held_up(serial)) return rejoin(serial);  // Only the cluster knows whether it is free.
+    return end_wait(serial, Result::failure(Status::lock_timeout, "the lock was not granted in time"));
+  }
+  if (call.was_held_by_another && is_held_by_another(call))
+    return end_wait(serial, held_by_another(Status::unavailable, ", and the session's timeout has passed"));
+  line_.set_end(serial, end_of_wait(call, now));
+}
+
+void Session::move_line(Instant now) {
+  if (ended()) {
+    for (const uint64_t serial : line_.waiting()) rejoin(serial);
+  }
+  while (line_.first_end() <= now) on_wait_over(line_.first_to_end(), now);
+  if (const auto serial = line_.take_turn(now >= rest_until_)) rejoin(*serial);
+  line_due_ = std::min(line_.first_end(), make_way(now));
+  if (line_.resting() > 0 && rest_until_ > now) line_due_ = std::min(line_due_, rest_until_);
+}
+
+// Withdraws a lock call that keeps others waiting, or returns when to.
+Instant Session::make_way(Instant now) {
+  if (calls_.empty() || (calls_.size() == 1 && barriers_.empty() && !line_.has_turns_due())) return kNever;
+  Call& call = calls_.front();
+  const auto* lock = call.command<Lock>();
+  if (lock == nullptr || !call.number || call.makes_way || lock->timeout == 0ms || !line_.is_awaited(call))
+    return kNever;
+  const Duration stay =
+      kShortestStay * (1 << std::min(std::countr_zero(call.withdrawals + 1), kMostDoublings));
+  const Instant due =
+      call.sent_at + 2 * core_.quickest_trip() + stay / static_cast<int64_t>(line_.resting() + 1);
+  if (now < due) return due;
+  call.makes_way = true;
+  cancel_at_ = {};
+  core_.schedule(*this);
+  return kNever;
 }
 
 }  // namespace larch::client

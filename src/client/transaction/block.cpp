@@ -190,11 +190,12 @@ Block::Work Block::work_of(Command command) {
             };
           },
           [this](Unlock& unlock) -> Work {
-            return [this, unlock = std::move(unlock)](Database /*unasked*/) {
-              check(Command(unlock));
-              locks_.unlock(unlock);
-              return Result();
-            };
+            return
+                [this, unlock = std::move(unlock), holder = client::current_holder()](Database /*unasked*/) {
+                  check(Command(unlock));
+                  locks_.unlock(unlock, holder);
+                  return Result();
+                };
           },
           [](auto& /*other*/) -> Work {
             return [](Database /*unasked*/) {
@@ -287,14 +288,14 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
   waits_.shorten(lock);
   const auto call = std::make_shared<uint64_t>();
   Callback note_grant = [this, self = shared_from_this(), lock, call, is_checked,
-                         done = std::move(done)](Result grant) {
+                         holder = client::current_holder(), done = std::move(done)](Result grant) {
     --unanswered_;
     waits_.on_answer(lock, grant.status);
     if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) has_timed_out_ = true;
     // Reads must hold under a later lock too, and an open walk can see more without a further read.
     if (grant.ok() || !walks_.empty()) checked_reads_.reset();
     if (grant.ok()) {
-      locks_.on_granted(lock, grant, *call, session_);
+      locks_.on_granted(lock, grant, *call, holder, session_);
       transaction_.on_lock(lock);
       if (!transaction_.reads().has_claimed(lock)) claim_after_lock();
     }
@@ -322,6 +323,7 @@ void Block::hold(Lock lock, Callback done, Enqueue enqueue) {
     grant.ok() ? locks_.keep_to_end(unlock) : note(Kind::write, grant);
     done(std::move(grant));
   };
+  const client::ActingFor scope(client::current_scope());
   this->lock(std::move(lock), std::move(keep_to_end), enqueue);
 }
 

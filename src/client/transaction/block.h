@@ -113,7 +113,7 @@ class Block : public std::enable_shared_from_this<Block> {
   void retry(const std::shared_ptr<Ending>& ending);
   void await_claim(Claim claim, const std::shared_ptr<Ending>& ending);
   void claim_after_lock();
-  void release(std::vector<Command> commands, const std::shared_ptr<Ending>& ending);
+  void release(std::vector<client::BlockLocks::Step> steps, const std::shared_ptr<Ending>& ending);
   std::shared_ptr<Ending> ending_with(Callback done);
 
   AsyncSession& session_;

@@ -244,7 +244,7 @@ void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
 
   // Mostly the verdict changes nothing that is to be sent. Then the unlocks share its trip.
   const bool may_leave_claim = has_claim_ && (requests.empty() || session_.has_lock_in_doubt());
-  std::optional<std::vector<Command>> unlocks = may_leave_claim ? std::nullopt : locks_.foresee_end();
+  auto unlocks = may_leave_claim ? std::nullopt : locks_.foresee_end();
   ending->has_sent_unlocks = unlocks.has_value();
   has_claim_ = may_leave_claim;
   // With nothing to send it still takes its place, so that a failed lock aborts it.
@@ -285,7 +285,7 @@ void Block::finish(const std::shared_ptr<Ending>& ending) {
   walks_.clear();
   levels_.clear();
   failed_levels_.clear();
-  std::vector<Command> due = locks_.end_try(ending->outcome);
+  auto due = locks_.end_try(ending->outcome);
   if (!ending->has_sent_unlocks) release(std::move(due), ending);
   if (std::exchange(has_claim_, false)) session_.follow_up(Read(Claim{}), ending->place, nullptr);
 }
@@ -329,15 +329,18 @@ void Block::claim_after_lock() {
   }
 }
 
-void Block::release(std::vector<Command> commands, const std::shared_ptr<Ending>& ending) {
-  for (Command& command : commands)
+void Block::release(std::vector<client::BlockLocks::Step> steps, const std::shared_ptr<Ending>& ending) {
+  for (auto& [command, holder] : steps) {
+    const client::ActingFor asker(holder);
     session_.follow_up(std::move(command), ending->place, Ending::awaiting(ending));
+  }
 }
 
 void Block::give_back(Unlock unlock, Callback done, uint64_t call) {
   check(Command(unlock));
-  in_turn(std::move(done), [this, unlock = std::move(unlock), call](const std::shared_ptr<Ending>& ending) {
-    locks_.give_back(unlock, call);
+  in_turn(std::move(done), [this, unlock = std::move(unlock), call,
+                            holder = client::current_holder()](const std::shared_ptr<Ending>& ending) {
+    locks_.give_back(unlock, call, holder);
     if (!is_running_) finish(ending);
   });
 }

@@ -186,7 +186,7 @@ def test_a_warning_is_not_heard_by_a_poll(larch, shared, other):
         pass
     for is_read in (False, True):
         with larch.connect(shared.agents[0].socket) as db:
-            call = db._handle.lock((("PAT", is_read),), False, -1, 1, True)
+            call = db._handle.lock((("PAT", is_read),), False, -1, (1, True, False))
             assert call.ended(60_000)  # This is larch_poll.
             if is_read:
                 assert call.result()[1]

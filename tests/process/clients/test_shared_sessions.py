@@ -4,8 +4,12 @@ import asyncio
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from multiprocessing.pool import ThreadPool
 
 import pytest
+
+from known_issues import known_issue, promised
 
 CHART, ORDERS = ("PAT", 7), ("PAT", 7, "orders")
 
@@ -188,7 +192,8 @@ def test_a_holders_unlock_is_not_taken_for_that_of_anothers_failed_lock(larch, i
             await db.lock(name, 0)
 
         await db.lock(CHART)
-        calls = [asyncio.create_task(lock(name)) for name in (("BUSY",), CHART)]
+        # The first is not awaited by its holder, and so aborts what is behind it.
+        calls = [asyncio.create_task(db.lock(("BUSY",), 0)), asyncio.create_task(lock(CHART))]
         await asyncio.sleep(0)
         await db.unlock(CHART)
         ends = await asyncio.gather(*calls, return_exceptions=True)
@@ -205,3 +210,149 @@ def test_each_job_of_to_thread_is_a_holder(db):
 
     with db.lock(("A",)):  # The jobs' contexts are copies of one that has a number.
         assert asyncio.run(main()) == [True, False]
+
+
+@pytest.mark.parametrize("make_pool", [ThreadPoolExecutor, ThreadPool])
+def test_so_is_each_job_of_a_pool(db, make_pool):
+    def job(_):
+        return db.try_lock(CHART), db.try_lock(ORDERS)
+
+    with make_pool(1) as pool:
+        assert [end for _ in range(2) for end in pool.map(job, [0])] == [(True, True), (False, False)]
+
+
+@pytest.mark.parametrize("unlock", [lambda db: db.unlock(CHART), lambda db: db.unlock_all()])
+def test_no_other_thread_frees_the_lock_of_a_with(db, other, unlock):
+    with db.lock(CHART):
+        in_thread(lambda: unlock(db))
+        assert not other.try_lock(CHART)
+    assert other.try_lock(CHART)
+
+
+def test_nor_does_the_end_of_a_with_free_anothers(db, other):
+    with db.lock(CHART):
+        db.unlock(CHART)
+        in_thread(lambda: db.lock(CHART))
+    assert not other.try_lock(CHART)
+
+
+@pytest.mark.parametrize("unlock", [lambda db: db.unlock(CHART), lambda db: db.unlock_all()])
+def test_an_unlock_after_a_failed_lock_is_not_taken_for_a_handed_on_one(larch, db, other, unlock):
+    def impatient():
+        assert not db.try_lock(CHART)
+        with pytest.raises(larch.Invalid, match="lock call failed"):
+            unlock(db)
+
+    db.lock(CHART)
+    in_thread(impatient)
+    assert not other.try_lock(CHART)
+
+
+def test_unlock_all_frees_the_callers_own_first(db, other):
+    names = [("BED", number) for number in range(3000)]
+    in_thread(lambda: db.lock(CHART))
+    for first in 0, 1000, 2000, 2000:
+        db.lock(names[first:first + 1000])
+    db.unlock_all()
+    assert other.try_lock(("BED",)) and not other.try_lock(CHART)
+    db.unlock_all()
+    assert other.try_lock(CHART)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_transactions_unlocks_are_its_own_threads(db, fails):
+    def report():
+        with suppress(KeyError), db.atomic():
+            db.lock(CHART, shared=True)
+            if fails:
+                raise KeyError
+            db.unlock(CHART, shared=True)
+
+    db.lock(CHART, shared=True)
+    in_thread(report)
+    assert db.try_lock(ORDERS)
+
+
+@pytest.mark.parametrize("ends_by", ["grant", "cancellation", "timeout"])
+def test_a_wait_for_another_session_neither_stalls_nor_aborts_the_others(larch, in_asyncio, other, ends_by):
+    async def work(db):
+        async def wait():
+            await db.lock(CHART, 1 if ends_by == "timeout" else None)
+
+        waiter = asyncio.create_task(wait())
+        for _ in range(20):
+            await settle(db)
+        if ends_by != "timeout":
+            waiter.cancel() if ends_by == "cancellation" else other.unlock(CHART)
+        while not waiter.done():
+            await asyncio.gather(settle(db), settle(db))
+        if ends_by == "grant":
+            assert not waiter.exception() and not other.try_lock(CHART)
+        else:
+            assert waiter.cancelled() or isinstance(waiter.exception(), larch.LockTimeout)
+
+    other.lock(CHART)
+    in_asyncio(work)
+
+
+def test_a_free_chart_is_granted_while_another_is_awaited(db, other):
+    other.lock([("BED", 1), ("BED", 2)])
+    with ThreadPoolExecutor(2) as pool:
+        waits = [pool.submit(db.lock, ("BED", number)) for number in (1, 2)]
+        for _ in range(20):
+            db.increment(("N",))
+        for number in 2, 1:
+            other.unlock(("BED", number))
+            waits[number - 1].result(60)
+
+
+@pytest.mark.parametrize("held_by", ["nobody", "a task", "another session"])
+def test_a_task_that_is_cancelled_at_every_wait_harms_no_other(in_asyncio, other, held_by):
+    async def work(db):
+        async def wait():
+            async with db.lock(CHART):
+                pass
+
+        if held_by == "a task":
+            await db.lock(CHART)
+        waiter = asyncio.create_task(wait())
+        await asyncio.sleep(0)
+        while waiter.cancel():
+            await asyncio.sleep(0)
+        await settle(db)
+        await db.unlock(CHART) if held_by == "a task" else other.unlock(CHART)
+        assert db.state == "live" and other.try_lock(CHART, 60)
+
+    if held_by == "another session":
+        other.lock(CHART)
+    in_asyncio(work)
+
+
+@known_issue("its next job looks like a counted repeat")
+def test_so_is_each_job_of_a_pool_of_the_programs_own(db):
+    jobs = [lambda: db.try_lock(CHART)] * 2
+    promised(in_thread(lambda: [job() for job in jobs]) == [True, False])
+
+
+@known_issue("it looks like the unlock of a lock that was handed on")
+def test_a_doubled_unlock_frees_no_later_holders_lock(db, other):
+    db.lock(CHART)
+    db.unlock(CHART)
+    in_thread(lambda: db.lock(CHART))
+    db.unlock(CHART)
+    promised(not other.try_lock(CHART))
+
+
+@known_issue("under `gather`, the same call would have its maker's writes behind it")
+def test_a_lock_call_that_runs_as_a_task_aborts_no_other_task(larch, in_asyncio, other):
+    async def work(db):
+        async def save():
+            await db.set(("N",), 1)
+
+        lock, saving = asyncio.create_task(db.lock(CHART, 0)), asyncio.create_task(save())
+        await asyncio.wait([lock, saving])
+        assert isinstance(lock.exception(), larch.LockTimeout)
+        promised(saving.exception() is None)
+
+    other.lock(CHART)
+    in_asyncio(work)
