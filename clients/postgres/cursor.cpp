@@ -65,7 +65,14 @@ bool Cursor::turn_page(std::string_view target, size_t skipped) {
     asked_.limit = is_dense_ ? std::min(asked_.limit * kPageGrowth, larch::kMaxPageNodes) : kSmallestPage;
     if (!answer_) ask(target.empty() ? page_.key : std::max(page_.key, shortly_before(target)));
   }
-  page_ = await(*answer_);
+  check_for_interrupts();
+  // Its time may have run out while nobody waited, in an outage that is over.
+  std::optional<larch::Result> ready = answer_->take(std::chrono::milliseconds(0));
+  if (ready && ready->status == larch::Status::unavailable) {
+    ready.reset();
+    answer_.emplace(instant_.request(asked_));
+  }
+  page_ = ready ? larch::or_throw(std::move(*ready)) : await(*answer_);
   answer_.reset();
   place_ = page_.nodes.begin();
   if (is_dense_ && page_.flag && page_.key.bytes < bounds_.end) {

@@ -46,8 +46,9 @@ class Tuples {
       if (column.level) subscript_ = larch::subscript::decode(rows_->subscript(*column.level));
       const std::string_view bytes = column.level ? subscript_ : part_for(column, rows_->value(each.source));
       if (bytes.empty()) continue;
-      const std::optional<Datum> value = datum_from(column, bytes);
-      if (!value && !column.misfit_is_null && !is_sample) throw_misfit(column, bytes);
+      const bool goes_on = (column.misfit_is_null || is_sample) && can_outlast_misfit(column);
+      const std::optional<Datum> value = datum_from(column, bytes, goes_on);
+      if (!value && !goes_on) throw_misfit(column, bytes);
       values[each.column] = value.value_or(0);
       are_null[each.column] = !value;
     }
@@ -74,8 +75,10 @@ class Tuples {
         is_text ? ERRCODE_INVALID_TEXT_REPRESENTATION : ERRCODE_CHARACTER_NOT_IN_REPERTOIRE,
         fmt::format(R"({}{} is not {}, for column "{}" of "{}")", part, node, wanted, column.name,
                     table_.name),
-        fmt::format("Mend the data, or give the column, table or server the option {}misfit 'null'.",
-                    is_text ? "" : "encoding, such as 'LATIN1', or ")};
+        column.misfit_is_null
+            ? "For such a type, misfit 'null' needs max_parallel_workers_per_gather = 0."
+            : fmt::format("Mend the data, or give the column, table or server the option {}misfit 'null'.",
+                          is_text ? "" : "encoding, such as 'LATIN1', or ")};
   }
 
   Table table_;
@@ -87,22 +90,6 @@ class Tuples {
   std::string subscript_;
 };
 
-// The scans of a plan share one instant, even if a cursor begins some of them in a later statement.
-class PlanInstants {
- public:
-  static std::shared_ptr<PlanInstants> of(const EState* plan) {
-    static auto& all = *new std::map<const EState*, std::weak_ptr<PlanInstants>>;
-    std::erase_if(all, [](const auto& each) { return each.second.expired(); });
-    std::shared_ptr<PlanInstants> shared = all[plan].lock();
-    if (!shared) all[plan] = shared = std::make_shared<PlanInstants>();
-    return shared;
-  }
-  std::shared_ptr<Instants> get() { return instants_ ? instants_ : instants_ = Instants::of_statement(); }
-
- private:
-  std::shared_ptr<Instants> instants_;
-};
-
 List* plan_part(const ForeignScanState* node, PlanPart part) {
   return static_cast<List*>(list_nth(castNode(ForeignScan, node->ss.ps.plan)->fdw_private, part));
 }
@@ -111,7 +98,7 @@ class Scan {
  public:
   explicit Scan(ForeignScanState* node)
       : node_(node),
-        instants_(PlanInstants::of(node->ss.ps.state)),
+        instants_(Instants::of(node->ss.ps.state->es_snapshot)),
         tuples_(RelationGetRelid(node->ss.ss_currentRelation), needed_by(node)),
         values_(postgres([&] {
           return ExecInitExprList(castNode(ForeignScan, node->ss.ps.plan)->fdw_exprs, &node->ss.ps);
@@ -124,7 +111,7 @@ class Scan {
   TupleTableSlot* next() {
     TupleTableSlot* slot = node_->ss.ss_ScanTupleSlot;
     postgres([&] { ExecClearTuple(slot); });
-    if (!has_begun_) tuples_.begin(instants_->get(), sought());
+    if (!has_begun_) tuples_.begin(instants_, sought());
     has_begun_ = true;
     if (!tuples_.next()) return slot;
     tuples_.fill(slot->tts_values, slot->tts_isnull, /*is_sample=*/false);
@@ -156,7 +143,7 @@ class Scan {
   }
 
   ForeignScanState* const node_;
-  const std::shared_ptr<PlanInstants> instants_;
+  const std::shared_ptr<Instants> instants_;
   Tuples tuples_;
   List* const values_;
   bool has_begun_ = false;
@@ -184,7 +171,7 @@ int sample(Relation relation, int /*log_level*/, HeapTuple* kept, int room, doub
   MemoryContext lasting = CurrentMemoryContext;
   MemoryContext of_row = AllocSetContextCreate(lasting, "larch_fdw row", ALLOCSET_DEFAULT_SIZES);
   Tuples* tuples = entry([&] { return make_in_context<Tuples>(RelationGetRelid(relation), std::nullopt); });
-  entry([&] { tuples->begin(Instants::of_statement(), tuples->every_row()); });
+  entry([&] { tuples->begin(Instants::of(GetActiveSnapshot()), tuples->every_row()); });
   const auto most = static_cast<uint64>(room);
   uint64 seen = 0;
   for (; entry([&] { return tuples->next(); }); ++seen) {

@@ -7,6 +7,9 @@ namespace {
 
 // PostgreSQL allows 1,600. A file with more fields goes on in further tables.
 constexpr size_t kMostFields = 1500;
+constexpr std::string_view kBoolean = "11";
+constexpr std::string_view kYear = "14";
+constexpr std::string_view kUniversalTime = "15";
 
 std::string piece_of(std::string_view value, int piece, const char* delimiter = "^") {
   return std::string(part_for({.piece = piece, .delimiter = delimiter}, value));
@@ -44,6 +47,21 @@ std::string take_name(std::set<std::string>& taken, const std::string& wanted, s
   return name;
 }
 
+// A star marks a retired file or field, which leaves its name to a live one.
+class Labels {
+ public:
+  void add(std::string_view label) {
+    if (!label.starts_with('*')) live_.insert(name_for(label));
+  }
+  std::string name_of(std::string_view label, const std::string& number) const {
+    const std::string name = name_for(label);
+    return label.starts_with('*') && live_.contains(name) ? name_for(name + "_" + number) : name;
+  }
+
+ private:
+  std::set<std::string> live_;
+};
+
 // ^DD(file,number,0) is label^type^codes^node;place^input transform.
 struct Field {
   std::string number;
@@ -57,6 +75,8 @@ struct Field {
   bool is_stored() const { return node().find_first_not_of(' ') != std::string::npos; }
   std::string subfile() const { return number_at(0); }
   std::string pointed_file() const { return has('P') ? number_at(type().find('P') + 1) : ""; }
+  // FileMan 22.2 has further types, which it numbers in its file .81.
+  std::string newer_type() const { return has('t') ? number_at(type().find('t') + 1) : ""; }
 
   // A date's transform asks for a time with T or R among the flags of %DT.
   bool is_only_date() const {
@@ -84,26 +104,32 @@ struct File {
 class Importer {
  public:
   Importer(const Options& server, std::string server_name, const Options& options)
-      : instants_(Instants::of_statement()),
+      : instants_(Instants::of(GetActiveSnapshot())),
         instant_(instants_->on(server_with(server))),
         server_name_(std::move(server_name)),
         options_(options),
-        encoding_(encoding_in(options.contains("encoding") ? options : server)) {
+        encoding_(encoding_in(options.contains("encoding") ? options : server)),
+        misfit_is_null_(misfit_is_null_in(options.contains("misfit") ? options : server)) {
     const std::vector<Source> sources{{only("0").begin}, {only("0").begin + only("GL").begin}};
+    Labels labels;
+    std::vector<std::string> numbers;
     for (Rows rows(instant_, "DIC", {positive_numbers()}, sources, traffic_); rows.next();) {
       if (rows.value(0).empty() || rows.value(1).empty()) continue;
-      const std::string number = rows.key().last_subscript();
       const std::string label = piece_of(rows.value(0), 1);
-      files_[number] = {label, rows.value(1), take_name(tables_, name_for(label), number)};
+      files_[numbers.emplace_back(rows.key().last_subscript())] = {label, rows.value(1)};
+      labels.add(label);
     }
+    for (const std::string& number : numbers)
+      files_[number].table = take_name(tables_, labels.name_of(files_[number].label, number), number);
   }
 
   // By their numbers or names, with commas between, or "all".
   std::vector<std::string> import(const std::string& wanted) && {
     const auto add_named = [&](const std::string& name) {
       bool has_found = false;
+      const std::optional<std::string> label = stored_form_of(larch::upper_case(name), encoding_);
       for (const auto& [number, file] : files_) {
-        if (number != name && file.table != name && file.label != larch::upper_case(name)) continue;
+        if (number != name && file.table != name && file.label != label) continue;
         has_found = true;
         if (!add_file(number, file)) {
           throw Failure{ERRCODE_FDW_SCHEMA_NOT_FOUND,
@@ -180,13 +206,24 @@ class Importer {
     return true;
   }
 
+  void on_misfit_code(const Field& field) const {
+    const std::string message =
+        fmt::format("a meaning in the set of field {}, {}, is not valid {} text", field.number,
+                    name_for(field.label()), pg_encoding_to_char(encoding_));
+    if (!misfit_is_null_)
+      throw Failure{ERRCODE_CHARACTER_NOT_IN_REPERTOIRE, message,
+                    "Import with the option encoding, such as 'LATIN1'."};
+    postgres([&] { ereport(WARNING, errmsg("%s, so its code is shown", message.c_str())); });
+  }
+
   std::string codes_of(const Field& field) const {
     const std::string listed = piece_of(field.definition, 3);
     std::vector<std::string> pairs;
     for (int piece = 1; piece <= std::ranges::count(listed, ';') + 1; ++piece) {
       const std::string pair = piece_of(listed, piece, ";");
+      if (pair.find(':') == std::string::npos || pair.ends_with(':')) continue;
       const auto text = text_from(pair, encoding_);
-      if (text && pair.find(':') != std::string::npos && !pair.ends_with(':')) pairs.emplace_back(*text);
+      text ? void(pairs.emplace_back(*text)) : on_misfit_code(field);
     }
     return fmt::to_string(fmt::join(pairs, ";"));
   }
@@ -208,7 +245,15 @@ class Importer {
     }
 
     std::string type = "text";
-    if (const std::string pointed = field.pointed_file(); !pointed.empty()) {
+    if (const std::string newer = field.newer_type(); newer == kUniversalTime) {
+      type = "timestamptz";
+      options += ", format 'universal'";
+    } else if (newer == kBoolean) {
+      const std::string codes = codes_of(field);
+      options += ", codes " + sql_text(codes.empty() ? "1:YES;0:NO" : codes);
+    } else if (!newer.empty() && newer != kYear) {
+      return fmt::format("text OPTIONS ({})", options);
+    } else if (const std::string pointed = field.pointed_file(); !pointed.empty()) {
       type = "numeric";
       const auto file = files_.find(pointed);
       if (file != files_.end()) options += ", points_to " + sql_text(file->second.table);
@@ -217,8 +262,8 @@ class Importer {
       options += ", format 'fileman'";
     } else if (field.has('N')) {
       type = "numeric";
-    } else if (field.has('S') && !codes_of(field).empty()) {
-      options += ", codes " + sql_text(codes_of(field));
+    } else if (const std::string codes = field.has('S') ? codes_of(field) : ""; !codes.empty()) {
+      options += ", codes " + sql_text(codes);
     }
     return fmt::format("{} OPTIONS ({})", type, options);
   }
@@ -227,9 +272,12 @@ class Importer {
     std::set<std::string> names{"ien", "tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"};
     names.insert(place.keys.begin(), place.keys.end());
     const std::string key = take_name(names, place.table + "_ien", place.files.back());
+    Labels labels;
+    for (const Field& field : fields) labels.add(field.label());
     std::vector<std::string> columns;
     for (const Field& field : fields) {
       if (!field.is_stored()) continue;
+      const std::string name = labels.name_of(field.label(), field.number);
       const std::string subfile = field.subfile();
       const std::string node = larch::format_literal(field.node());
       std::string column;
@@ -239,14 +287,14 @@ class Importer {
         column = fmt::format("text OPTIONS (node {}, format 'lines')", sql_text(node));
       } else if (!below.empty() && std::ranges::find(place.files, subfile) == place.files.end()) {
         Place inner = place;
-        inner.table = take_name(tables_, place.table + "_" + name_for(field.label()), subfile);
+        inner.table = take_name(tables_, place.table + "_" + name, subfile);
         inner.root += fmt::format("{},{},", key, node);
         inner.keys.push_back(key);
         inner.files.push_back(subfile);
         add_tables(inner, below);
       }
       if (column.empty()) continue;
-      columns.push_back(sql_name(take_name(names, name_for(field.label()), field.number)) + " " + column);
+      columns.push_back(sql_name(take_name(names, name, field.number)) + " " + column);
     }
 
     add_table(place, place.table, std::span(columns).first(std::min(kMostFields, columns.size())));
@@ -278,6 +326,7 @@ class Importer {
   const std::string server_name_;
   const Options& options_;
   const int encoding_;
+  const bool misfit_is_null_;
   Traffic traffic_;
   std::map<std::string, File> files_;
   std::set<std::string> imported_;
@@ -290,15 +339,18 @@ class Importer {
 List* import_files(ImportForeignSchemaStmt* statement, Oid server) {
   const ForeignServer* foreign = GetForeignServer(server);
   return entry([&] {
-    const Options options = options_in(statement->options);
+    Options options = options_in(statement->options);
     for (const auto& [name, value] : options) {
-      if (name == "encoding" || name == "misfit") continue;
+      if (name == "counts" || name == "encoding" || name == "misfit") continue;
       throw Failure{ERRCODE_FDW_INVALID_OPTION_NAME, fmt::format("there is no option \"{}\" here", name),
-                    "The options are: encoding, misfit."};
+                    "The options are: counts, encoding, misfit."};
     }
+    const Options of_server = options_in(foreign->options);
+    // FileMan's places are those of $EXTRACT.
+    if (!of_server.contains("counts")) options.emplace("counts", "characters");
     List* list = NIL;
-    for (const std::string& text : Importer(options_in(foreign->options), foreign->servername, options)
-                                       .import(statement->remote_schema))
+    for (const std::string& text :
+         Importer(of_server, foreign->servername, options).import(statement->remote_schema))
       list = postgres([&] { return lappend(list, pstrdup(text.c_str())); });
     return list;
   });

@@ -8,19 +8,35 @@ constexpr std::chrono::milliseconds kBetweenInterrupts{20};
 // Never destroyed, since a fatal error ends the process from the middle of any call.
 struct Backend {
   std::map<Server, larch::Session> sessions;
-  std::shared_ptr<Instants> latest;
-  TimestampTz latest_statement = 0;
+  std::shared_ptr<Instants> of_transaction;
+  // Two snapshots may have the same contents. Each is registered, so that no other gets its address.
+  std::map<Snapshot, std::shared_ptr<Instants>> by_snapshot;
 };
+
+Backend& backend();
+
+void release_snapshots(bool only_unused) {
+  auto& all = backend().by_snapshot;
+  for (auto next = all.begin(); next != all.end();) {
+    Snapshot snapshot = (next++)->first;
+    if (only_unused && (snapshot->regd_count > 1 || snapshot->active_count > 0)) continue;
+    all.erase(snapshot);
+    postgres([&] { UnregisterSnapshotFromOwner(snapshot, TopTransactionResourceOwner); });
+  }
+}
+
+void on_transaction_event(XactEvent event, void* /*none*/) {
+  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
+    entry([] { release_snapshots(/*only_unused=*/false); });
+  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PREPARE) return;
+  backend().by_snapshot.clear();  // An abort unregisters them by itself.
+  backend().of_transaction.reset();
+}
 
 Backend& backend() {
   static Backend* const kept = [] {
     postgres([] {
-      RegisterXactCallback(
-          [](XactEvent event, void* /*none*/) {
-            if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
-              backend().latest.reset();
-          },
-          nullptr);
+      RegisterXactCallback(on_transaction_event, nullptr);
       on_proc_exit([](int /*status*/, Datum /*none*/) { backend().sessions.clear(); }, 0);
     });
     return new Backend;
@@ -83,13 +99,20 @@ larch::Ticket Instant::request(larch::Page page) {
   return session_->start(larch::Read(std::move(page)));
 }
 
-std::shared_ptr<Instants> Instants::of_statement() {
+std::shared_ptr<Instants> Instants::of(Snapshot snapshot) {
+  if (IsParallelWorker()) {
+    throw Failure{ERRCODE_INVALID_TRANSACTION_STATE,
+                  "a parallel worker can't share its query's view of Larch",
+                  "Mark the function that reads the foreign table as PARALLEL RESTRICTED."};
+  }
   Backend& own = backend();
-  const TimestampTz statement = GetCurrentStatementStartTimestamp();
-  if (!own.latest || (statement != own.latest_statement && !IsolationUsesXactSnapshot()))
-    own.latest = std::make_shared<Instants>();
-  own.latest_statement = statement;
-  return own.latest;
+  if (IsolationUsesXactSnapshot())
+    return own.of_transaction ? own.of_transaction : own.of_transaction = std::make_shared<Instants>();
+  if (const auto found = own.by_snapshot.find(snapshot); found != own.by_snapshot.end()) return found->second;
+  release_snapshots(/*only_unused=*/true);
+  FDW_CHECK(snapshot != nullptr && snapshot->copied);
+  postgres([&] { RegisterSnapshotOnOwner(snapshot, TopTransactionResourceOwner); });
+  return own.by_snapshot[snapshot] = std::make_shared<Instants>();
 }
 
 }  // namespace larch_fdw

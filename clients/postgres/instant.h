@@ -32,10 +32,11 @@ class Instant {
 // Throws if the call fails, or if the statement is cancelled meanwhile.
 larch::Result await(larch::Ticket& ticket);
 
-// What one statement sees, with the functions that it calls. Under REPEATABLE READ, a whole transaction.
+// Invariant: whatever runs under one of PostgreSQL's snapshots reads one instant of each server, and a new
+// snapshot gets a new one. Under REPEATABLE READ, a whole transaction is one.
 class Instants {
  public:
-  static std::shared_ptr<Instants> of_statement();
+  static std::shared_ptr<Instants> of(Snapshot snapshot);
   Instant& on(const Server& server) { return instants_.try_emplace(server, server).first->second; }
 
  private:

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <chrono>
 #include <cmath>
@@ -20,6 +21,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "tree/spans.h"
 #include "tree/subscript.h"
 #include "tree/zwr.h"
 
@@ -28,6 +30,7 @@ extern "C" {
 #include <postgres.h>
 
 #include <access/htup_details.h>
+#include <access/parallel.h>
 #include <access/reloptions.h>
 #include <access/stratnum.h>
 #include <access/sysattr.h>
@@ -66,7 +69,9 @@ extern "C" {
 #include <utils/memutils.h>
 #include <utils/numeric.h>
 #include <utils/rel.h>
+#include <utils/resowner.h>
 #include <utils/selfuncs.h>
+#include <utils/snapmgr.h>
 #include <utils/typcache.h>
 }
 // clang-format on

@@ -4,6 +4,8 @@ namespace larch_fdw {
 namespace {
 
 constexpr size_t kRootsAhead = 32;
+// Most pairs from two long lists name nothing, so beyond this a cursor skips along the later list.
+constexpr size_t kMostCombinations = 1024;
 
 bool is_single(const larch::Span& span) {
   return span.begin.back() == '\0' && span == larch::Span::subtree({span.begin});
@@ -38,8 +40,11 @@ Rows::Rows(Instant& instant, std::string_view global, std::vector<Choice> levels
       subscripts_(levels_.size()),
       values_(sources.size()) {
   FDW_CHECK(std::ranges::is_sorted(sources));
+  size_t roots = 1;
   for (const Choice& choice : levels_) {
     if (!std::ranges::all_of(choice, is_single)) break;
+    if (roots > 1 && choice.size() > 1 && roots * choice.size() > kMostCombinations) break;
+    roots *= choice.size();
     next_root_.push_back(0);
   }
 }

@@ -12,7 +12,7 @@ bool can_seek(const Column& column, Relates relates, Oid type, Oid collation) {
   const Column value{.type = type};
   const bool is_equality = relates == Relates::equal || relates == Relates::among;
   if (column.is_exact_number()) return value.is_exact_number();
-  if (column.format == Format::fileman) return value.is_time() && relates != Relates::among;
+  if (column.format == Format::fileman) return value.is_time() || type == TIMESTAMPTZOID;
   if (column.type == BYTEAOID) return type == BYTEAOID && is_equality;
   // M puts numbers before all other text, so no range of text is a range of subscripts.
   return column.is_text() && value.is_text() && (is_equality || relates >= Relates::like) &&
@@ -28,31 +28,24 @@ std::optional<Relates> meaning_of(Oid operation, Oid type) {
   return strategy == 0 ? std::nullopt : std::optional(static_cast<Relates>(strategy));
 }
 
-// None if no subscript is that value.
-std::optional<std::string> subscript_equal_to(const Column& column, Oid type, Datum value) {
-  if (column.is_exact_number()) {
-    const std::string_view text = postgres([&] { return number_text(type, value); });
-    if (!larch::is_digit(text.back())) return {};  // NaN or an infinity.
-    try {
-      return larch::Number::read(text).text();
-    } catch (const larch::Error&) {
-      return {};
-    }
-  }
-  const varlena* whole = postgres([&] { return PG_DETOAST_DATUM_PACKED(value); });
-  std::string_view bytes(VARDATA_ANY(whole), VARSIZE_ANY_EXHDR(whole));
-  try {
-    const char* converted = column.type == BYTEAOID ? bytes.data() : postgres([&] {
-      return pg_server_to_any(bytes.data(), static_cast<int>(bytes.size()), column.encoding);
-    });
-    if (converted != bytes.data()) bytes = converted;
-  } catch (const PostgresError& error) {
-    if (!error.is_about_data()) throw;
-    return {};
-  }
-  return bytes.empty() ? std::nullopt : std::optional(std::string(bytes));
+// None if M has no such number.
+std::optional<std::string> subscript_for(std::string_view number) try {
+  if (!larch::is_digit(number.back())) return {};  // NaN or an infinity.
+  return larch::Number::read(number).text();
+} catch (const larch::Error&) {
+  return {};
 }
 
+// None if no subscript is that value.
+std::optional<std::string> subscript_equal_to(const Column& column, Oid type, Datum value) {
+  if (column.is_exact_number()) return subscript_for(postgres([&] { return number_text(type, value); }));
+  const varlena* whole = postgres([&] { return PG_DETOAST_DATUM_PACKED(value); });
+  const std::string_view bytes(VARDATA_ANY(whole), VARSIZE_ANY_EXHDR(whole));
+  if (bytes.empty()) return {};
+  return column.type == BYTEAOID ? std::string(bytes) : stored_form_of(bytes, column.encoding);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): a list holds no list.
 Choice choice_among(const Column& column, Datum list) {
   Oid type = InvalidOid;
   Datum* values = nullptr;
@@ -70,12 +63,9 @@ Choice choice_among(const Column& column, Datum list) {
   Choice choice;
   for (int index = 0; index < count; ++index) {
     if (are_null[index]) continue;
-    if (const auto subscript = subscript_equal_to(column, type, values[index]))
-      choice.push_back(only(*subscript));
+    std::ranges::move(choice_for(column, Relates::equal, type, values[index]), std::back_inserter(choice));
   }
-  std::ranges::sort(choice, {}, &larch::Span::begin);
-  choice.erase(std::unique(choice.begin(), choice.end()), choice.end());
-  return choice;
+  return larch::united(std::move(choice));
 }
 
 Choice choice_starting(std::string_view start) {
@@ -94,13 +84,42 @@ Choice choice_starting(std::string_view start) {
 
 // Midnight ends the day before, and an unknown day sorts before the first, so this has a day to spare.
 Choice choice_of_days(Relates relates, Oid type, Datum value) {
+  const bool has_zone = type == TIMESTAMPTZOID;
+  if (has_zone) value = postgres([&] { return DirectFunctionCall1(timestamptz_timestamp, value); });
   const int64_t day = type == DATEOID ? DatumGetDateADT(value) : DatumGetTimestamp(value) / USECS_PER_DAY;
+  const int64_t shift = has_zone ? 1 : 0;  // A zone's clocks may be changed.
   larch::Span span = all_subscripts();
   // The division rounds early times upwards.
   const int64_t spare = type == DATEOID || day > 0 ? 1 : 2;
-  if (relates >= Relates::equal) span.begin = only(std::to_string(fileman_day(day - spare))).begin;
-  if (relates <= Relates::equal) span.end = only(std::to_string(fileman_day(day + 1))).begin;
+  if (relates >= Relates::equal) span.begin = only(std::to_string(fileman_day(day - spare - shift))).begin;
+  if (relates <= Relates::equal) span.end = only(std::to_string(fileman_day(day + 1 + shift))).begin;
   return {span};
+}
+
+// A scale rounds each subscript, by at most half a unit.
+Choice choice_of_rounded(const Column& column, Relates relates, Oid type, Datum value) {
+  const int scale = (((column.modifier - VARHDRSZ) & 0x7ff) ^ 1024) - 1024;  // As numeric.c packs it.
+  const auto moved_by = [&](const char* sign) {
+    return subscript_for(postgres([&] {
+      const auto number = [](const char* text) {
+        return DirectFunctionCall3(numeric_in, CStringGetDatum(text), InvalidOid, Int32GetDatum(-1));
+      };
+      return number_text(NUMERICOID, DirectFunctionCall2(numeric_add, number(number_text(type, value)),
+                                                         number(psprintf("%s5e%d", sign, -scale - 1))));
+    }));
+  };
+  larch::Span span = all_subscripts();
+  if (const auto least = moved_by("-"); least && relates >= Relates::equal) span.begin = only(*least).begin;
+  if (const auto most = moved_by("+"); most && relates <= Relates::equal) span.end = only(*most).end;
+  return {span};
+}
+
+// A length trims the blanks beyond it.
+Choice choice_equal_to(const Column& column, const std::string& subscript) {
+  Choice choice{only(subscript)};
+  if (column.modifier >= 0 && std::ssize(subscript) >= column.modifier - VARHDRSZ)
+    choice.push_back(choice_starting(subscript + ' ').front());
+  return choice;
 }
 
 }  // namespace
@@ -117,8 +136,7 @@ const Column* subscript_column(const Table& table, Index relation, Node* side) {
   const Var* var = castNode(Var, side);
   if (var->varno != static_cast<int>(relation) || var->varlevelsup != 0 || var->varattno <= 0) return nullptr;
   const Column& column = table.columns[var->varattno - 1];
-  // A modifier may round or trim, so that unequal subscripts are equal values.
-  return column.level && column.modifier < 0 && column.codes.empty() ? &column : nullptr;
+  return column.level && column.codes.empty() ? &column : nullptr;
 }
 
 std::optional<Seek> seek_for(PlannerInfo* root, const Table& table, Index relation, Expr* condition) {
@@ -147,11 +165,14 @@ std::optional<Seek> seek_for(PlannerInfo* root, const Table& table, Index relati
   return Seek{*column->level, *relates, reinterpret_cast<Expr*>(value)};
 }
 
+// NOLINTNEXTLINE(misc-no-recursion)
 Choice choice_for(const Column& column, Relates relates, Oid type, Datum value) {
   if (relates == Relates::among) return choice_among(column, value);
   if (column.format == Format::fileman) return choice_of_days(relates, type, value);
+  if (column.type == NUMERICOID && column.modifier >= 0)
+    return choice_of_rounded(column, relates, type, value);
   const auto subscript = subscript_equal_to(column, type, value);
-  if (relates == Relates::equal) return subscript ? Choice{only(*subscript)} : Choice();
+  if (relates == Relates::equal) return subscript ? choice_equal_to(column, *subscript) : Choice();
   larch::Span span = all_subscripts();
   if (!subscript) return {span};
   if (relates == Relates::starts_with) return choice_starting(*subscript);

@@ -1,5 +1,7 @@
 #include "table.h"
 
+#include "values.h"
+
 namespace larch_fdw {
 namespace {
 
@@ -20,6 +22,16 @@ void with_option(const Options& options, std::string_view name, const Take& take
 
 void require(bool holds, const char* cause) {
   if (!holds) throw larch::Error(larch::Status::invalid, cause);
+}
+
+// For an option whose text meets stored bytes.
+template <class Take>
+void with_stored_form(const Options& options, std::string_view name, const Take& take) {
+  with_option(options, name, [&](std::string_view text) {
+    const std::optional<std::string> bytes = stored_form_of(text, encoding_in(options));
+    require(bytes.has_value(), "it has a character that the encoding lacks");
+    take(std::string_view(*bytes));
+  });
 }
 
 template <class Integer>
@@ -85,33 +97,37 @@ Options codes_in(std::string_view text) {
 }
 
 void take_options(const Options& options, Column& column) {
-  with_option(options, "node", [&](auto text) { column.source.below = node_in(text); });
+  with_stored_form(options, "node", [&](auto text) { column.source.below = node_in(text); });
   with_option(options, "piece", [&](auto text) { column.piece = count_in<int>(text); });
-  with_option(options, "delimiter", [&](auto text) {
+  with_stored_form(options, "delimiter", [&](auto text) {
     require(!text.empty(), "it can't be empty");
     column.delimiter = text;
   });
   with_option(options, "extract", [&](auto text) {
     const size_t comma = text.find(',');
-    require(comma != std::string_view::npos, "expected the first and last bytes, such as 1,245");
-    column.first_byte = count_in<size_t>(text.substr(0, comma));
-    column.last_byte = count_in<size_t>(text.substr(comma + 1));
-    require(column.first_byte <= column.last_byte, "the first byte is after the last");
+    require(comma != std::string_view::npos, "expected the first and last places, such as 1,245");
+    column.first = count_in<size_t>(text.substr(0, comma));
+    column.last = count_in<size_t>(text.substr(comma + 1));
+    require(column.first <= column.last, "the first place is after the last");
   });
   with_option(options, "format", [&](auto text) {
-    require(text == "fileman" || text == "horolog" || text == "lines", "expected fileman, horolog or lines");
+    require(text == "fileman" || text == "universal" || text == "horolog" || text == "lines",
+            "expected fileman, universal, horolog or lines");
     column.source.is_lines = text == "lines";
-    if (text != "lines") column.format = text == "fileman" ? Format::fileman : Format::horolog;
+    if (text == "fileman") column.format = Format::fileman;
+    if (text == "universal") column.format = Format::universal;
+    if (text == "horolog") column.format = Format::horolog;
+  });
+  with_option(options, "counts", [&](auto text) {
+    require(text == "bytes" || text == "characters", "expected bytes or characters");
+    column.counts_characters = text == "characters";
   });
   with_option(options, "above", [&](auto text) {
     require(larch::Number::canonical(text).has_value(), "expected a number as M writes it, such as 0");
     column.above = text;
   });
   with_option(options, "codes", [&](auto text) { column.codes = codes_in(text); });
-  with_option(options, "misfit", [&](auto text) {
-    require(text == "error" || text == "null", "expected error or null");
-    column.misfit_is_null = text == "null";
-  });
+  column.misfit_is_null = misfit_is_null_in(options);
   column.encoding = encoding_in(options);
 }
 
@@ -130,8 +146,11 @@ Column column_of(Oid relation, const FormData_pg_attribute& attribute, const Opt
   }));
   options.insert(inherited.begin(), inherited.end());
   take_options(options, column);
-  if (column.format != Format::plain && !column.is_time())
-    refuse_option("format", fmt::format("column \"{}\" must be a date or a timestamp", column.name));
+  const bool is_universal = column.format == Format::universal;
+  if (column.format != Format::plain && (is_universal ? column.type != TIMESTAMPTZOID : !column.is_time())) {
+    refuse_option("format", fmt::format("column \"{}\" must be a {}", column.name,
+                                        is_universal ? "timestamptz" : "date or a timestamp"));
+  }
   return column;
 }
 
@@ -189,13 +208,22 @@ int encoding_in(const Options& options) {
   return encoding;
 }
 
+bool misfit_is_null_in(const Options& options) {
+  bool is_null = false;
+  with_option(options, "misfit", [&](auto text) {
+    require(text == "error" || text == "null", "expected error or null");
+    is_null = text == "null";
+  });
+  return is_null;
+}
+
 void validate(const Options& options, Oid catalog) {
   std::vector<std::string_view> known;
   if (catalog == ForeignServerRelationId) known = {"agent", "timeout"};
   if (catalog == ForeignTableRelationId) known = {"global", "rows"};
   if (catalog == AttributeRelationId)
     known = {"node", "piece", "extract", "format", "codes", "above", "points_to"};
-  if (!known.empty()) known.insert(known.end(), {"delimiter", "encoding", "misfit"});
+  if (!known.empty()) known.insert(known.end(), {"delimiter", "counts", "encoding", "misfit"});
   for (const auto& [name, value] : options) {
     if (std::ranges::find(known, name) != known.end()) continue;
     throw Failure{ERRCODE_FDW_INVALID_OPTION_NAME, fmt::format("there is no option \"{}\" here", name),
@@ -228,7 +256,8 @@ Table::Table(Oid relation) {
     columns.push_back(column_of(relation, *TupleDescAttr(attributes, index), options));
 
   reference = options.at("global");
-  const Pattern pattern = pattern_in(reference);
+  Pattern pattern;
+  with_stored_form(options, "global", [&](auto text) { pattern = pattern_in(text); });
   global = pattern.global;
   for (const auto& [subscript, is_column] : pattern.subscripts) {
     if (!is_column) {
@@ -240,8 +269,8 @@ Table::Table(Oid relation) {
       refuse_option("global", fmt::format(R"(table "{}" has no {}column "{}")", name,
                                           column == columns.end() ? "" : "second ", subscript));
     }
-    if (column->source != Source() || column->piece != 0 || column->first_byte != Column().first_byte ||
-        column->last_byte != Column().last_byte) {
+    if (column->source != Source() || column->piece != 0 || column->first != Column().first ||
+        column->last != Column().last) {
       refuse_option("global",
                     fmt::format(R"(column "{}" can't be both a subscript and part of a value)", subscript));
     }

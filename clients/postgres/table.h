@@ -7,7 +7,7 @@ namespace larch_fdw {
 
 using Options = std::map<std::string, std::string, std::less<>>;
 
-enum class Format { plain, fileman, horolog };
+enum class Format { plain, fileman, universal, horolog };
 
 struct Column {
   std::string name;  // Empty if it was dropped.
@@ -22,8 +22,9 @@ struct Column {
   Source source;
   int piece = 0;  // Zero is the whole value.
   std::string delimiter = "^";
-  size_t first_byte = 1;
-  size_t last_byte = larch::kMaxValueBytes * 1024;
+  size_t first = 1;  // Of its extract.
+  size_t last = larch::kMaxValueBytes * 1024;
+  bool counts_characters = false;
 
   Format format = Format::plain;
   Options codes;
@@ -57,6 +58,7 @@ struct Table {
 Options options_in(List* list);
 Server server_with(const Options& options);
 int encoding_in(const Options& options);
+bool misfit_is_null_in(const Options& options);
 void validate(const Options& options, Oid catalog);
 
 }  // namespace larch_fdw

@@ -35,6 +35,13 @@ std::optional<Moment> fileman_moment(std::string_view text) {
                 clock / 10000 * SECS_PER_HOUR + clock / 100 % 100 * SECS_PER_MINUTE + clock % 100};
 }
 
+// The same in UTC. Three further digits say in which zone it was entered.
+std::optional<Moment> universal_moment(std::string_view text) {
+  constexpr size_t kWithoutZone = std::string_view("YYYMMDD.HHMMSS").size();
+  const std::string_view zone = text.substr(std::min(kWithoutZone, text.size()));
+  return zone.size() <= 3 && is_digits(zone) ? fileman_moment(text.substr(0, kWithoutZone)) : std::nullopt;
+}
+
 std::optional<Moment> horolog_moment(std::string_view text) {
   constexpr int64_t kLastDay = 2980013;  // In the year 9999.
   const size_t comma = text.find(',');
@@ -60,6 +67,55 @@ Datum varlena_from(std::string_view bytes) {
   });
 }
 
+// These hold nothing when they refuse their text.
+bool has_plain_input(const Column& column) {
+  static constexpr std::array<Oid, 16> kPlain{F_INT2IN,         F_INT4IN,      F_INT8IN,  F_NUMERIC_IN,
+                                              F_FLOAT4IN,       F_FLOAT8IN,    F_BOOLIN,  F_VARCHARIN,
+                                              F_BPCHARIN,       F_DATE_IN,     F_TIME_IN, F_TIMESTAMP_IN,
+                                              F_TIMESTAMPTZ_IN, F_INTERVAL_IN, F_UUID_IN, F_ENUM_IN};
+  return std::ranges::count(kPlain, column.input.fn_oid) > 0;
+}
+
+// Not a cancel, a lack of memory, or a check that is itself broken.
+bool is_refusal_of_text(const PostgresError& error) {
+  const int code = error.data->sqlerrcode;
+  return error.is_about_data() || ERRCODE_TO_CATEGORY(code) == ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION ||
+         code == ERRCODE_SYNTAX_ERROR || code == ERRCODE_RAISE_EXCEPTION;
+}
+
+Datum in_subtransaction(const std::function<Datum()>& work) {
+  MemoryContext context = CurrentMemoryContext;
+  ResourceOwner owner = CurrentResourceOwner;
+  const auto end_by = [&](void (*end)()) {
+    postgres(end);
+    MemoryContextSwitchTo(context);
+    CurrentResourceOwner = owner;
+  };
+  postgres([] { BeginInternalSubTransaction(nullptr); });
+  MemoryContextSwitchTo(context);
+  Datum value = 0;
+  try {
+    value = work();
+  } catch (...) {
+    end_by(RollbackAndReleaseCurrentSubTransaction);
+    throw;
+  }
+  end_by(ReleaseCurrentSubTransaction);
+  return value;
+}
+
+// As M does, it counts a byte that is in no character as one.
+size_t bytes_in_first(const Column& column, size_t count, std::string_view value) {
+  if (!column.counts_characters || column.encoding != PG_UTF8 || count >= value.size())
+    return std::min(count, value.size());
+  size_t bytes = 0;
+  for (; count > 0 && bytes < value.size(); --count) {
+    const auto rest = static_cast<int>(value.size() - bytes);
+    bytes += std::max(pg_encoding_verifymbchar(PG_UTF8, value.data() + bytes, rest), 1);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 std::string_view part_for(const Column& column, std::string_view value) {
@@ -71,8 +127,8 @@ std::string_view part_for(const Column& column, std::string_view value) {
     }
     value = value.substr(0, value.find(column.delimiter));
   }
-  value = value.substr(0, column.last_byte);
-  return value.substr(std::min(column.first_byte - 1, value.size()));
+  value = value.substr(0, bytes_in_first(column, column.last, value));
+  return value.substr(bytes_in_first(column, column.first - 1, value));
 }
 
 std::optional<std::string_view> text_from(std::string_view bytes, int encoding) {
@@ -88,9 +144,25 @@ std::optional<std::string_view> text_from(std::string_view bytes, int encoding) 
   }
 }
 
-std::optional<Datum> datum_from(Column& column, std::string_view bytes) {
+std::optional<std::string> stored_form_of(std::string_view text, int encoding) try {
+  const char* bytes =
+      postgres([&] { return pg_server_to_any(text.data(), static_cast<int>(text.size()), encoding); });
+  return std::string(bytes == text.data() ? text : std::string_view(bytes));
+} catch (const PostgresError& error) {
+  if (!error.is_about_data()) throw;
+  return {};
+}
+
+// PostgreSQL begins no subtransaction in a parallel query.
+bool can_outlast_misfit(const Column& column) {
+  return !IsInParallelMode() || has_plain_input(column) || column.is_text();
+}
+
+std::optional<Datum> datum_from(Column& column, std::string_view bytes, bool goes_on) {
   if (column.format != Format::plain) {
-    const auto moment = column.format == Format::fileman ? fileman_moment(bytes) : horolog_moment(bytes);
+    const auto moment = column.format == Format::fileman     ? fileman_moment(bytes)
+                        : column.format == Format::universal ? universal_moment(bytes)
+                                                             : horolog_moment(bytes);
     if (!moment) return {};
     if (column.type == DATEOID) return DateADTGetDatum(static_cast<DateADT>(moment->day));
     return TimestampGetDatum(moment->day * USECS_PER_DAY + moment->second * USECS_PER_SEC);
@@ -101,14 +173,16 @@ std::optional<Datum> datum_from(Column& column, std::string_view bytes) {
   if (const auto code = column.codes.find(*text); code != column.codes.end()) text = code->second;
   if (column.is_text() && column.modifier < 0) return varlena_from(*text);
   if (const auto number = whole_number_from(column, *text)) return number;
-  try {
+  const auto parse = [&] {
     return postgres([&] {
       return InputFunctionCall(&column.input, pnstrdup(text->data(), text->size()), column.input_parameter,
                                column.modifier);
     });
+  };
+  try {
+    return goes_on && !has_plain_input(column) ? in_subtransaction(parse) : parse();
   } catch (const PostgresError& error) {
-    // Input functions hold nothing when they refuse their text, so this needs no subtransaction.
-    if (!error.is_about_data()) throw;
+    if (!is_refusal_of_text(error)) throw;
     return {};
   }
 }

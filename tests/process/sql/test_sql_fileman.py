@@ -87,6 +87,38 @@ def test_files_are_chosen_by_name_number_or_all(sql):
     assert sql("SELECT name, date_of_birth FROM guest WHERE ien = 2") == ["BOË|NULL"]
 
 
+def test_places_count_as_the_site_does_and_newer_types_are_known(sql):
+    letters = "$C(" + ",".join(map(str, "дд".encode())) + ")"
+    sql.load('^DIC(9,0)="DOSE"', '^DIC(9,0,"GL")="^ZD("',
+             '^DD(9,1,0)="HEAD^F^^1;E1,4"', '^DD(9,2,0)="TAIL^F^^1;E5,9"', '^DD(9,3,0)="AT^Dt15^^0;1"',
+             '^DD(9,4,0)="GIVEN^St11^^0;2"', '^DD(9,5,0)="ODD^Nt99^^0;3"',
+             '^ZD(1,0)="3240105.143000440^1^1:2"', f'^ZD(1,1)={letters}_"abcd"')
+    assert sql("BEGIN; SET TIME ZONE 'Etc/GMT+5';" + importing("9") + "TABLE dose") == [
+        "1|ддab|cd|2024-01-05 09:30:00-05|YES|1:2"]
+    assert sql(importing("9", "OPTIONS (counts 'bytes')") + "SELECT head, tail FROM dose") == ["дд|abcd"]
+
+
+def test_a_file_is_found_by_a_name_in_its_encoding(sql):
+    sql.load('^DIC(9,0)="GR"_$C(214)_"SSE"', '^DIC(9,0,"GL")="^ZD("', '^DD(9,1,0)="CM^N^^0;1"')
+    assert sql(importing("GRÖSSE", "OPTIONS (encoding 'LATIN1')") + TABLES) == ["gr_sse"]
+
+
+def test_a_meaning_that_is_not_text_is_not_silently_dropped(sql):
+    sql.load('^DIC(9,0)="RASH"', '^DIC(9,0,"GL")="^ZD("', '^DD(9,1,0)="GRADE^S^2:S"_$C(201)_"V;^0;1"',
+             "^ZD(1,0)=2")
+    assert "field 1, grade, is not valid UTF8" in sql.error(importing("9"))
+    assert "WARNING" in sql.terminal()("BEGIN;" + importing("9", "OPTIONS (misfit 'null')") + "ROLLBACK")[0]
+    assert sql(importing("9", "OPTIONS (encoding 'LATIN1')") + "SELECT grade FROM rash") == ["SÉV"]
+
+
+def test_a_retired_file_or_field_leaves_its_name_to_a_live_one(sql):
+    sql.load('^DIC(8,0)="*RASH"', '^DIC(8,0,"GL")="^ZO("', '^DD(8,1,0)="*OLD^F^^0;1"',
+             '^DIC(9,0)="RASH"', '^DIC(9,0,"GL")="^ZD("', '^DD(9,1,0)="*CAUSE^F^^0;1"',
+             '^DD(9,5,0)="CAUSE^F^^0;2"', '^ZD(1,0)="old^new"')
+    assert sql(importing("all") + "SELECT cause, cause_1 FROM rash; SELECT count(old) FROM rash_8") == [
+        "new|old", "0"]
+
+
 def test_a_file_too_wide_for_one_table_with_long_labels(sql):
     sql.load('^DIC(9,0)="WIDE"', '^DIC(9,0,"GL")="^ZW("', '^ZW(1,1700)="last"',
              *(f'^DD(9,{n},0)="{"L" * 70}^F^^{n};1"' for n in range(1, 1701)))

@@ -26,7 +26,7 @@ def any_condition(draw):
     else:
         days = ["1900-01-01", "1945-01-01", "1999-12-31", "2000-01-01", "2000-02-01", "2000-02-29",
                 "infinity", "-infinity", "1600-01-01"]
-        values = [f"'{day}'::{kind}" for day in days for kind in ("date", "timestamp")]
+        values = [f"'{day}'::{kind}" for day in days for kind in ("date", "timestamp", "timestamptz")]
         values += ["'1999-12-31 12:00'::timestamp", "'2000-01-01 00:01'::timestamp"]
     if draw.random() < 0.25:
         return f"{column} IN ({', '.join(draw.choices(values, k=draw.randint(2, 40)))})"
@@ -36,7 +36,8 @@ def any_condition(draw):
 
 
 @pytest.mark.parametrize("order", ["nwd", "wdn", "dnw"])
-def test_any_conditions_give_what_they_give_on_a_local_copy(sql, order):
+@pytest.mark.parametrize("number_type, word_type", [("numeric", "text"), ("numeric(20)", "varchar(3)")])
+def test_any_conditions_give_what_they_give_on_a_local_copy(sql, order, number_type, word_type):
     draw = random.Random(order)
     lines, expected = [], []
     for number in NUMBERS:
@@ -53,8 +54,8 @@ def test_any_conditions_give_what_they_give_on_a_local_copy(sql, order):
                     lines.append(f"{place},{len(lines)},{junk})=1")
     sql.load(*lines)
     first, second, third = order
-    sql(f"""CREATE FOREIGN TABLE s (n numeric, w text, d timestamp OPTIONS (format 'fileman'),
-                                    v int OPTIONS (node '"v"'))
+    sql(f"""CREATE FOREIGN TABLE s (n {number_type}, w {word_type},
+                                    d timestamp OPTIONS (format 'fileman'), v int OPTIONS (node '"v"'))
               SERVER larch OPTIONS (global '^S({first},"in",{second},{third})');
             DROP TABLE IF EXISTS copy; CREATE TABLE copy AS TABLE s""")
     assert sql("SELECT v FROM copy ORDER BY v") == expected
@@ -70,6 +71,36 @@ def test_any_conditions_give_what_they_give_on_a_local_copy(sql, order):
     sought, scanned = (sql(";".join(query.format(table) for query in queries)) for table in ("s", "copy"))
     assert list(zip(queries, sought)) == list(zip(queries, scanned))
     assert sum(not answer.startswith("0|") for answer in sought) > 100
+
+
+def test_modifiers_zones_and_lists_of_dates_are_sought_widely_enough(sql):
+    sql.load(*(f'^N({n})=1\n^W("N{n}")=1\n^D({1000101 + n % 899 * 10000 + n % 28})=1'
+               for n in range(9, 5000)),
+             "^N(6.5)=1", "^N(7.4)=1", "^N(7.5)=1", '^W("ABCDE  ")=1', "^D(3240104.2)=1", "^D(3240106.04)=1")
+    sql("""CREATE FOREIGN TABLE n (n numeric(10)) SERVER larch OPTIONS (global '^N(n)');
+           CREATE FOREIGN TABLE w (w varchar(5)) SERVER larch OPTIONS (global '^W(w)');
+           CREATE FOREIGN TABLE d (d timestamp OPTIONS (format 'fileman'))
+             SERVER larch OPTIONS (global '^D(d)')""")
+    for zone, condition, count in [
+        ("UTC", "n WHERE n = 7", 2), ("UTC", "n WHERE n >= 7 AND n < 9", 3),
+        ("UTC", "w WHERE w = 'ABCDE'", 1), ("UTC", "w WHERE w IN ('N77', 'N4000')", 2),
+        ("Etc/GMT+12", "d WHERE d = '2024-01-05 08:00+00'::timestamptz", 1),
+        ("Etc/GMT-14", "d WHERE d = '2024-01-05 14:00+00'::timestamptz", 1),
+        ("UTC", "d WHERE d IN ('2024-01-04 20:00', '2024-01-06 04:00')", 2),
+    ]:
+        setting, query = f"SET TIME ZONE '{zone}'", f"SELECT count(*) FROM {condition}"
+        assert sql(f"{setting}; {query}") == [str(count)], condition
+        assert sql.scans(query, setting)[condition[0]]["Nodes Passed"] <= 256, condition
+
+
+def test_two_long_lists_are_not_multiplied_out(sql):
+    sql.load(*(f'^P({n},"orders",{n * 30})=1' for n in range(1, 11)))
+    sql("""CREATE FOREIGN TABLE o (patient int, n int)
+             SERVER larch OPTIONS (global '^P(patient,"orders",n)')""")
+    listed = ",".join(map(str, range(1, 201)))
+    query = f"SELECT count(*) FROM o WHERE patient IN ({listed}) AND n IN ({listed})"
+    assert sql(query) == ["6"]
+    assert sql.scans(query)["o"]["Requests"] <= 200
 
 
 def test_a_range_begins_with_the_value_of_its_first_node(sql):

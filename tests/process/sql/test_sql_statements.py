@@ -16,7 +16,7 @@ def await_activity(sql, terminal, condition):
 
 def test_a_statement_and_its_functions_see_one_instant_and_the_next_a_later_one(sql):
     sql.load("^A(1)=1", "^B(1)=1")
-    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION from_b() RETURNS int LANGUAGE plpgsql
+    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION from_b() RETURNS int STABLE LANGUAGE plpgsql
                         AS 'BEGIN RETURN (SELECT v FROM b); END'""")
     reader, gate = sql.terminal(), sql.terminal()
     gate("SELECT pg_advisory_lock(1)")
@@ -35,6 +35,40 @@ def test_a_statement_and_its_functions_see_one_instant_and_the_next_a_later_one(
     assert reader("BEGIN; DECLARE c CURSOR FOR SELECT v FROM a UNION ALL SELECT v FROM b; FETCH c") == ["1"]
     sql.cluster.client("set", "^B(1)", "4")
     assert reader("SELECT v FROM b; FETCH c; COMMIT") == ["4", "3"]
+
+
+@pytest.mark.parametrize("outer", ["a", "generate_series(1, 2) AS id"])
+@pytest.mark.parametrize("language, body", [("sql", "SELECT v FROM b WHERE id = $1"),
+                                            ("plpgsql", "BEGIN RETURN (SELECT v FROM b WHERE id = $1); END")])
+@pytest.mark.parametrize("kind, later", [("STABLE", "1"), ("VOLATILE", "2")])
+def test_a_function_in_a_cursor_sees_what_it_would_of_a_plain_table(sql, outer, language, body, kind, later):
+    sql.load("^A(1)=1", "^A(2)=1", "^B(1)=1", "^B(2)=1")
+    sql(f"{TABLES}; CREATE OR REPLACE FUNCTION of_b(int) RETURNS int {kind} LANGUAGE {language} AS '{body}'")
+    reader = sql.terminal()
+    assert reader(f"BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT of_b(id) FROM {outer}; FETCH c") == ["1"]
+    sql.cluster.client("set", "^B(2)", "2")
+    assert reader("SELECT v FROM b WHERE id = 2; FETCH c; COMMIT") == ["2", later]
+
+
+def test_each_statement_of_a_script_sees_a_new_instant_and_leaves_no_view_open(sql):
+    sql.load("^A(1)=1")
+    sql(TABLES)
+    reader, gate = sql.terminal(), sql.terminal()
+    gate("SELECT pg_advisory_lock(1)")
+    reader.send("""DO $$ BEGIN
+        FOR i IN 1..200 LOOP PERFORM v FROM a; IF i = 100 THEN COMMIT; END IF; END LOOP;
+        PERFORM pg_advisory_xact_lock(1);
+        ASSERT (SELECT v FROM a) = 2; END $$""")
+    await_activity(sql, reader, "wait_event = 'advisory'")
+    sql.cluster.client("set", "^A(1)", "2")
+    gate("SELECT pg_advisory_unlock(1)")
+    assert reader.answer() == []
+
+
+def test_a_parallel_worker_opens_no_view_of_its_own(sql):
+    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION rows_of_b() RETURNS int PARALLEL SAFE LANGUAGE plpgsql
+                        AS 'BEGIN RETURN (SELECT count(*) FROM b); END'""")
+    assert "PARALLEL RESTRICTED" in sql.error("SET force_parallel_mode = on; SELECT rows_of_b()")
 
 
 def test_statements_that_end_early_or_fail_leave_no_view_open(sql):
@@ -79,6 +113,20 @@ def test_a_wait_can_be_cancelled_and_a_scan_outlasts_the_leader(own_sql):
     sql.cluster.leader().kill()
     assert reader("FETCH ALL c; COMMIT") == [str(n) for n in range(1, 60000)]
     assert reader("SELECT count(*) FROM a") == ["0"]
+
+
+def test_a_fetch_does_not_fail_for_an_outage_that_it_never_waited_for(own_sql):
+    sql = own_sql
+    sql.load(*(f"^A({n})={n}" for n in range(1, 20001)))
+    sql(f"{TABLES}; ALTER SERVER larch OPTIONS (ADD timeout '3')")
+    reader, agent = sql.terminal(), sql.cluster.agents[0]
+    # The third page has been asked for ahead. Once it is here, to turn to it asks for the fourth.
+    assert reader("BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT v FROM a; MOVE 1279 c; FETCH c") == ["1280"]
+    reader("SELECT count(*) FROM b")
+    agent.pause()
+    assert reader("FETCH c; SELECT pg_sleep(4)")[0] == "1281"
+    agent.resume()
+    assert reader("MOVE 18718 c; FETCH c") == ["20000"]
 
 
 def test_a_connection_outlasts_its_session_and_an_absent_agent_is_named(sql):

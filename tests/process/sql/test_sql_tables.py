@@ -74,6 +74,36 @@ def test_a_value_that_does_not_fit_names_its_node_and_is_not_shown(sql):
         "NULL|1", "3|NULL", "2|NULL", "1|5"]
 
 
+@pytest.mark.parametrize("language, body", [("sql", "SELECT $1::int > 0"),
+                                            ("plpgsql", "BEGIN RETURN $1::int > 0; END")])
+def test_a_misfit_of_a_domain_is_null_and_leaves_nothing_behind(sql, language, body):
+    sql.load("^W(1)=12", '^W(2)="UNKNOWN"', "^W(3)=-5", "^W(4)=14")
+    lines = sql(f"""BEGIN;
+        CREATE FUNCTION is_ward(text) RETURNS bool STABLE SECURITY DEFINER LANGUAGE {language} AS '{body}';
+        CREATE DOMAIN ward AS text CHECK (is_ward(VALUE));
+        CREATE FOREIGN TABLE w (id int, ward ward) SERVER larch OPTIONS (global '^W(id)', misfit 'null');
+        CREATE ROLE analyst; GRANT SELECT ON w TO analyst; ANALYZE w;
+        SET ROLE analyst; SELECT ward FROM w; SELECT current_user""")
+    assert lines == ["12", "NULL", "NULL", "14", "analyst"]
+
+
+@pytest.mark.parametrize("kind, stored", [("height", "-5"), ("tsvector", '"a:x"')])
+def test_any_refusal_of_the_text_names_its_node(sql, kind, stored):
+    sql.load(f"^H(1)={stored}")
+    assert f"^H(1) is not a valid {kind}" in sql.error(f"""BEGIN;
+        CREATE DOMAIN height AS int CHECK (VALUE > 0);
+        CREATE FOREIGN TABLE h (id int, v {kind}) SERVER larch OPTIONS (global '^H(id)'); TABLE h""")
+
+
+def test_options_meet_stored_bytes_in_their_encoding(sql):
+    sql.load('^P("S"_$C(252)_"d",7,"gr"_$C(246))="M"_$C(220)_$C(167)_"ANNA"')
+    table = """CREATE FOREIGN TABLE p (id int, given text OPTIONS (node '"grö"', piece '2'),
+                                       raw text OPTIONS (node '"gr"_$C(246)', piece '1'))
+                 SERVER larch OPTIONS (global '^P("Süd",id)', encoding 'LATIN1', delimiter '{}'); TABLE p"""
+    assert "the encoding lacks" in sql.error("BEGIN;" + table.format("€"))
+    assert sql(table.format("§")) == ["7|ANNA|MÜ"]
+
+
 def test_bytes_that_are_not_text(sql):
     sql.load('^B("caf"_$C(233))="na"_$C(239)_"ve"', '^B("nul")="a"_$C(0)_"b"', '^B("utf")=$C(195,169)')
     sql("""CREATE FOREIGN TABLE b (k text, v text) SERVER larch OPTIONS (global '^B(k)');

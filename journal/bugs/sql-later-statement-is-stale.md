@@ -1,0 +1,13 @@
+# A later statement of one query string read an earlier one's instant
+
+**Found by** a tester of SQL.
+
+**How it showed.** The third of three statements missed a write that had been acknowledged before it began. A loop that polled a node never ended.
+
+**Cause.** Statements were told apart by a time that PostgreSQL sets once for each message.
+
+**Fix.** [The same as for cursors](sql-fetch-mixes-instants.md).
+
+**Tests.** `test_each_statement_of_a_script_sees_a_new_instant_and_leaves_no_view_open`. An older test expected a `VOLATILE` function to share its caller's instant, which a plain table doesn't. Its function is now `STABLE`.
+
+**Cost.** As there.
