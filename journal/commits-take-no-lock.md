@@ -1,5 +1,7 @@
 # An M commit takes no lock
 
+Since 0.11.0 [it takes its names back](commits-take-names-back.md).
+
 ## The problem
 
 A transaction keeps a name that its program has unlocked after a write, so that [the next holder sees that write](bugs/unlock-before-commit.md). It gives the name back when it must wait for a lock or a child, since that could close a cycle. Until 0.9.0, the commit then took the name again.

@@ -178,8 +178,10 @@ enum class Bug {
   routine_ignores_assumptions,
   keep_rolled_back_locks,
   read_across_instants,
+  block_reads_across_instants,
   renew_changed_reads,
   unlock_before_commit,
+  commit_past_next_holder,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -84,6 +86,9 @@ class AsyncSession {
   virtual std::optional<Result> try_read(const Read& read) = 0;
   // The latest point as of which an answer from this process's cache is known to hold still, or none.
   virtual LogPoint restamp(const Provenance& /*provenance*/) const { return {}; }
+  virtual Vintage newest_vintage() const { return 0; }  // Of the copies that this process has had.
+  // In a read's callback: shows the ok answers that have come for the reads behind it, until that says no.
+  virtual void peek_at_answers(absl::FunctionRef<bool(const Read&, const Result&)> /*visit*/) const {}
   // The subtree at whose edge the agent's rights end a query. Empty if they don't.
   virtual Key edge_of(const Query& /*query*/) const { return {}; }
   virtual void execute(Command command, Callback done) = 0;

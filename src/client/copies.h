@@ -28,6 +28,7 @@ class Copies {
   std::optional<Result> answer(Instant now, const Read& read, const Floor* floor = nullptr);
   Progress progress(uint32_t table) const;
   // The latest point as of which an answer from these copies is known to be true still, or none.
+  Vintage newest_vintage() const { return newest_vintage_; }
   LogPoint restamp(Instant now, const Provenance& provenance) const;
   uint64_t take_hits() { return std::exchange(hits_, 0); }
 

@@ -12,6 +12,10 @@ class SessionCalls : public AsyncSession {
   void read(Read read, Callback done) override { add(std::move(read), std::move(done)); }
   std::optional<Result> try_read(const Read& read) override { return queue().try_read(read); }
   LogPoint restamp(const Provenance& provenance) const override { return queue().restamp(provenance); }
+  Vintage newest_vintage() const override { return queue().newest_vintage(); }
+  void peek_at_answers(absl::FunctionRef<bool(const Read&, const Result&)> visit) const override {
+    queue().peek_at_answers(visit);
+  }
   Key edge_of(const Query& query) const override { return queue().edge_of(query); }
   void execute(Command command, Callback done) override { add(std::move(command), std::move(done)); }
   void follow_up(Call step, Place place, Callback done) override {

@@ -110,6 +110,7 @@ LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "gi
                           "output_passes_commit", "write_passes_output", "sum_passes_output",
                           "lock_passes_output", "memo_outlives_write", "routine_ignores_assumptions",
                           "keep_rolled_back_locks", "read_across_instants", "renew_changed_reads",
+                          "block_reads_across_instants", "commit_past_next_holder",
                           "unlock_before_commit", "time_lock_from_checkpoint", "await_slow_turn"]
 # Only M processes read without a lease.
 LEFT_TO_THE_SIMULATOR += ["ignore_input", "second_is_no_input", "trust_for_ever",

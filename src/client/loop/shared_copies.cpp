@@ -51,6 +51,12 @@ Progress SharedCopies::progress() {
   return copies_.progress(table_);
 }
 
+Vintage SharedCopies::newest_vintage() {
+  const Hold hold = try_hold();
+  mutex_.assume_held();
+  return hold ? copies_.newest_vintage() : 0;
+}
+
 LogPoint SharedCopies::restamp_until(Instant until, const Provenance& provenance) {
   const Hold hold = try_hold();
   if (!hold || behind_) return {};

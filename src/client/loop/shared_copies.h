@@ -19,6 +19,7 @@ class SharedCopies {
   // For any thread. Answers only before `until`, by the real clock.
   std::optional<Result> answer_until(Instant until, const Read& read, const Floor* floor = nullptr);
   Progress progress();
+  Vintage newest_vintage();
   LogPoint restamp_until(Instant until, const Provenance& provenance);
 
   // For the core. As in Copies.

@@ -35,6 +35,7 @@ void ReadSet::add(const Read& read, const Result& answer) {
   const Provenance& provenance = answer.provenance;
   ++try_.count;
   const uint32_t copy = provenance.is_guess ? 0 : number_of(provenance.copy);
+  try_.is_last_from_copy = copy != 0;
   if (try_.first_reads.size() < kMaxProofReads && try_.first_reads.packed().size() <= kMaxProofBytes) {
     try_.first_reads.add(read);
     try_.their_copies.push_back(static_cast<uint16_t>(copy));
@@ -184,10 +185,24 @@ const Result* ReadSet::brought(const Read& read) const {
   return nullptr;
 }
 
+bool ReadSet::are_in_force(Restamp restamp) const {
+  return std::ranges::all_of(try_.copies, [&](const CopyId& copy) { return !!restamp({.copy = copy}); });
+}
+
 bool ReadSet::copies_hold(Restamp restamp) const {
   LARCH_CHECK(try_.from_copies <= try_.count);
-  return try_.from_copies == try_.count &&
-         std::ranges::all_of(try_.copies, [&](const CopyId& copy) { return !!restamp({.copy = copy}); });
+  return try_.from_copies == try_.count && are_in_force(restamp);
+}
+
+bool ReadSet::copies_hold_before_last(Restamp restamp) const {
+  return try_.from_copies + (try_.is_last_from_copy ? 0 : 1) == try_.count && are_in_force(restamp);
+}
+
+void ReadSet::describe_whole_pages(Commit& commit, Restamp restamp) {
+  std::map<uint64_t, std::optional<Span>> cuts;
+  for (auto& [walk, page] : try_.pages) cuts[walk] = std::exchange(page.seen, {});
+  describe(commit, restamp);
+  for (auto& [walk, seen] : cuts) cut_page(walk, std::move(seen));
 }
 
 void ReadSet::describe(Commit& commit, Restamp restamp) {

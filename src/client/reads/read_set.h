@@ -51,8 +51,10 @@ class ReadSet {
   bool found_taken(const Lock& lock) const;  // Whether it began though one of them wasn't.
 
   bool copies_hold(Restamp restamp) const;  // Whether each came from a copy that is still in force.
+  bool copies_hold_before_last(Restamp restamp) const;  // The same, whatever gave the last answer.
   // Sets the commit's reads, proof and guesses. More reads may follow.
   void describe(Commit& commit, Restamp restamp);
+  void describe_whole_pages(Commit& commit, Restamp restamp);  // For walks that may yet go on.
 
   // Ends a try that made those updates, if they are known, in that time. The next should begin by reading the
   // result, which covers all the tries so far, and pass the answer to on_claimed().
@@ -83,6 +85,7 @@ class ReadSet {
     std::vector<Term> terms;  // Of the answers, in order.
     RightsMark rights = 0;
     bool lacks_term = false;
+    bool is_last_from_copy = false;
     DatedReads keys;
     DatedReads occupied;
     // Not in those two.
@@ -105,6 +108,7 @@ class ReadSet {
     std::unordered_map<std::string, Result> guessed;
   };
 
+  bool are_in_force(Restamp restamp) const;   // Its copies.
   InputNumber date_of(LogPoint place) const;  // Zero, in a term that gave no answer.
   uint32_t number_of(const CopyId& copy);
   static void add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied);

@@ -190,6 +190,15 @@ LogPoint Session::restamp(const Provenance& provenance) const {
   return state_at(now) == SessionState::live ? core_.copies_.restamp(now, provenance) : LogPoint{};
 }
 
+Vintage Session::newest_vintage() const { return core_.copies_.newest_vintage(); }
+
+void Session::peek_at_answers(absl::FunctionRef<bool(const Read&, const Result&)> visit) const {
+  for (const Call& call : calls_) {
+    const auto* read = std::get_if<Read>(&call.work);
+    if (read == nullptr || !call.result || !call.result->ok() || !visit(*read, *call.result)) return;
+  }
+}
+
 Key Session::edge_of(const Query& query) const {
   const Key* edge = core_.rights_ ? core_.rights_->fence_of(query) : nullptr;
   return edge != nullptr ? *edge : Key();

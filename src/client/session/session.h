@@ -61,6 +61,8 @@ class Session {
   void keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read, const Floor* floor = nullptr);
   LogPoint restamp(const Provenance& provenance) const;
+  Vintage newest_vintage() const;
+  void peek_at_answers(absl::FunctionRef<bool(const Read&, const Result&)> visit) const;
   Key edge_of(const Query& query) const;
   // The one call that needs no guard. It reads the real clock.
   std::optional<Result> read_unguarded(const Read& read, const Floor* floor = nullptr) const;

@@ -33,6 +33,7 @@ struct Block::Task {
   Kind kind;
   Work work;
   Callback done;
+  std::optional<Result> result;           // Once the work is done.
   std::map<std::string, Result> answers;  // By the encoded read.
 };
 
@@ -45,13 +46,15 @@ std::optional<Result> Block::attempt(Kind kind, const Attempt& work, const Task*
   // The session has written beside the block, and the claim's answers may be older than that.
   if (session_.writes_made() != writes_at_retry_) transaction_.reads().forget_brought();
   const auto database = [&](const Read& read) -> Result {
-    if (task != nullptr && !task->answers.empty()) {
+    // A copy often comes with an answer, and is cheaper to check.
+    std::optional<Result> answer = session_.try_read(read);
+    if (!answer && task != nullptr && !task->answers.empty()) {
       if (const auto known = task->answers.find(codec::encode(read)); known != task->answers.end())
-        return known->second;
+        answer = known->second;
     }
-    if (std::optional<Result> cached = session_.try_read(read)) return std::move(*cached);
-    missed_ = read;
-    return {Status::retry};
+    if (!answer) missed_ = read;
+    if (answer && answer->ok()) instant_.on_answer(read, *answer);
+    return std::move(answer).value_or(Result{Status::retry});
   };
   std::optional<Result> result;
   try {
@@ -62,6 +65,15 @@ std::optional<Result> Block::attempt(Kind kind, const Attempt& work, const Task*
   if (missed_) return std::nullopt;
   note(kind, *result);
   return result;
+}
+
+// None if the cluster must first check it. A write that tells nothing needs no check.
+std::optional<Result> Block::if_of_one_instant(Kind kind, Result& result) {
+  const bool tells = result.ok() && (kind == Kind::read || result.value || !result.nodes.empty());
+  std::optional<Result> verdict = tells ? instant_.verdict() : Result();
+  if (!verdict) return std::nullopt;
+  note(kind, *verdict);
+  return std::move(verdict->ok() ? result : *verdict);
 }
 
 // A read that was aborted or given up counts too, since its caller may not have waited to see that.
@@ -77,13 +89,17 @@ bool Block::has_turn_at_once() const { return unanswered_ == 0 && !session_.has_
 void Block::run(Kind kind, Work work, Callback done, std::optional<Read> likely_read) {
   done = unless_silenced(std::move(done));
   if (!is_open_) return done(has_ended());
+  std::optional<Result> result;
   if (has_turn_at_once()) {
-    if (std::optional<Result> result = attempt(kind, work)) return done(std::move(*result));
+    result = attempt(kind, work);
+    if (std::optional<Result> told = result ? if_of_one_instant(kind, *result) : std::nullopt)
+      return done(std::move(*told));
     likely_read = std::move(missed_);
+    if (likely_read) instant_.before_lone_read();
   }
   // Asking now for what it will probably need lets a run of calls share one trip.
-  Callback resume =
-      resuming(std::make_shared<Task>(Task{kind, std::move(work), std::move(done)}), likely_read);
+  Callback resume = resuming(
+      std::make_shared<Task>(Task{kind, std::move(work), std::move(done), std::move(result)}), likely_read);
   try {
     likely_read ? session_.read(std::move(*likely_read), std::move(resume))
                 : session_.await_turn(std::move(resume));
@@ -96,16 +112,18 @@ void Block::run(Kind kind, Work work, Callback done, std::optional<Read> likely_
 
 Callback Block::resuming(std::shared_ptr<Task> task, std::optional<Read> asked) {
   return [this, self = shared_from_this(), task = std::move(task), asked = std::move(asked)](Result answer) {
-    std::optional<Result> result;
+    std::optional<Result>& result = task->result;
     if (!answer.ok() && task->kind != Kind::control) {
       note(task->kind, result.emplace(std::move(answer)));
-    } else {
+    } else if (!result) {
       if (asked) task->answers.emplace(codec::encode(*asked), std::move(answer));
       result = attempt(task->kind, task->work, task.get());
     }
     if (!result) return session_.follow_up(missed_.value(), Place::kept, resuming(task, missed_));
+    std::optional<Result> told = if_of_one_instant(task->kind, *result);
+    if (!told) return instant_.check(resuming(task, std::nullopt));
     --unanswered_;
-    task->done(std::move(*result));
+    task->done(std::move(*told));
   };
 }
 
@@ -118,7 +136,9 @@ Callback Block::unless_silenced(Callback done) {
 std::optional<Result> Block::try_read(const Read& read) {
   if (!is_open_) return has_ended();
   if (!has_turn_at_once()) return std::nullopt;
-  return attempt(Kind::read, [&](Database database) { return answer(read, database); });
+  std::optional<Result> result =
+      attempt(Kind::read, [&](Database database) { return answer(read, database); });
+  return result ? if_of_one_instant(Kind::read, *result) : std::nullopt;
 }
 
 void Block::read(Read read, Callback done) {
@@ -133,6 +153,11 @@ std::optional<Result> Block::try_execute(Command& command) {
   if (!is_open_) return has_ended();
   auto* update = std::get_if<Update>(&command);
   if (!has_turn_at_once() || update == nullptr) return std::nullopt;
+  // Its sum tells the old value, and once it has been added, it is too late to wait for a check.
+  if (const Increment* increment = increment_in(command)) {
+    std::optional<Result> old = try_read(Get{increment->key});
+    if (!old || old->status == Status::conflict) return old;
+  }
   const bool may_wait = needs_old_value(*update);
   return attempt(Kind::write, [&](Database database) {
     return write(may_wait ? Update(*update) : std::move(*update), database);

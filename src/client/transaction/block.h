@@ -5,6 +5,7 @@
 
 #include "client/async_client.h"
 #include "client/transaction/blind_splices.h"
+#include "client/transaction/block_instant.h"
 #include "client/transaction/block_locks.h"
 #include "client/transaction/block_step.h"
 #include "client/transaction/lock_waits.h"
@@ -84,6 +85,7 @@ class Block : public std::enable_shared_from_this<Block> {
   Callback resuming(std::shared_ptr<Task> task, std::optional<Read> asked);
   template <class Attempt>
   std::optional<Result> attempt(Kind kind, const Attempt& work, const Task* task = nullptr);
+  std::optional<Result> if_of_one_instant(Kind kind, Result& result);
   void note(Kind kind, const Result& result);
   Callback unless_silenced(Callback done);
   Result answer(const Read& read, Transaction::Database database);
@@ -128,6 +130,7 @@ class Block : public std::enable_shared_from_this<Block> {
 
   // As of those that have had their turn.
   Transaction transaction_;
+  client::BlockInstant instant_{session_, transaction_};
   client::BlindSplices splices_;
   client::BlockLocks locks_;
   client::LockWaits waits_;
@@ -146,6 +149,8 @@ class Block : public std::enable_shared_from_this<Block> {
   std::optional<size_t> checked_reads_;  // So many held just before the last wait for a lock.
   bool has_timed_out_ = false;           // In that wait.
   bool has_met_holder_ = false;          // A commit has found a name taken that it was to hold.
+  size_t short_tries_ = 0;               // Those lost at a read.
+  bool has_had_whole_try_ = false;
   bool may_have_applied_ = false;
 };
 

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/planted.h"
+#include "client/reads/claims.h"
 #include "client/transaction/block.h"
 
 namespace larch {
@@ -191,7 +192,9 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
 // A try that fails may have met a state that never was, which is only a conflict. No failed lock aborts this,
 // since that lock's name may have come from such a read.
 void Block::check_last_reads(const std::shared_ptr<Ending>& ending) {
-  if (may_have_applied_ || was_checked_before_timeout()) return;
+  if (instant_.is_torn())
+    ending->result = waits_.is_hopeless() ? has_waited_in_vain() : instant_.verdict().value();
+  if (may_have_applied_ || instant_.is_torn() || was_checked_before_timeout()) return;
   check_in_place(Transaction::Turn::ended, ending);
 }
 
@@ -307,14 +310,20 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   conditions_ = condition_bytes_ = 0;
   positions_.clear();
   has_claim_ = true;
-  await_claim(transaction_.restart(now_() - began_), ending);
+  has_had_whole_try_ |= !instant_.is_torn();
+  Claim claim = transaction_.restart(now_() - began_);
+  if (!has_had_whole_try_) client::widen_after_short_tries(claim, ++short_tries_);
+  await_claim(std::move(claim), ending);
 }
 
 // It only improves the chances, so its failure is none of the block's.
 void Block::await_claim(Claim claim, const std::shared_ptr<Ending>& ending) {
+  claim.takes_uncommitted = false;  // The program could act on a write that is then lost.
+  instant_.begin_try();
   session_.follow_up(Read(std::move(claim)), ending->place,
                      Ending::awaiting(ending, [this](const Result& answer) {
                        transaction_.on_claimed(answer);
+                       instant_.on_turn(answer);
                        began_ = now_();
                      }));
 }

@@ -204,15 +204,9 @@ bool Transaction::stands_here(bool is_at_floor, Restamp restamp) const {
   return has_only_read() && reads_hold(is_at_floor, restamp);
 }
 
-std::vector<Command> Transaction::commit_requests(bool is_at_floor, Restamp restamp,
-                                                  std::vector<Key> free_names) {
+std::vector<Command> Transaction::commit_requests(bool is_at_floor, Restamp restamp) {
   if (stands_here(is_at_floor, restamp)) return {};
-  Commit commit{expected_, writes_.updates()};
-  if (!free_names.empty()) {
-    commit.locks = {BriefLock{{std::move(free_names)}}};
-    commit.leaves_warnings = {true};
-  }
-  return requests_for(std::move(commit), restamp);
+  return requests_for({expected_, writes_.updates()}, restamp);
 }
 
 std::vector<Command> Transaction::check_requests(bool is_at_floor, Restamp restamp, Turn turn) {

@@ -68,8 +68,7 @@ class Transaction {
   bool stands_here(bool is_at_floor, Restamp restamp) const;
 
   // Execute these back to back, and the last one's result is the verdict. With none, that is ok.
-  // It meets a conflict if another session has any of the `free_names`.
-  std::vector<Command> commit_requests(bool is_at_floor, Restamp restamp, std::vector<Key> free_names = {});
+  std::vector<Command> commit_requests(bool is_at_floor, Restamp restamp);
   // The same with no writes and no conditions: whether all that it has read is still so.
   // If it keeps the turn, then whatever the verdict, only a commit or another Claim ends that.
   enum class Turn { ended, kept };

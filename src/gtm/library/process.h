@@ -16,6 +16,7 @@ struct LockWait {
   std::function<bool()> must_yield = [] { return false; };  // The caller will ask again.
   // About when it times out. The cluster is told, since this process may be unable to cancel it by then.
   Instant deadline = kNever;
+  bool ends_at_deadlock = false;  // If not, it asks again for a while.
 
   static LockWait until(Instant deadline) {
     return {.has_timed_out = [deadline] { return BootClock::now() >= deadline; }, .deadline = deadline};

@@ -122,6 +122,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     if (status == Status::cancelled && !is_last && wait.has_timed_out()) continue;
     if (over || wait.has_timed_out()) return not_granted(wait);
     if (status == Status::lock_timeout) continue;  // The engine's timer has yet to ring.
+    if (status == Status::deadlock && wait.ends_at_deadlock) return std::move(*result);
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
     sleep_for(gnp::kDeadlockRetry);

@@ -8,6 +8,8 @@ from contextlib import suppress
 
 import pytest
 
+from cluster import wait_for
+
 
 def test_an_increment_has_its_sum_and_leaves_no_gap(db):
     for drug in range(5):
@@ -53,6 +55,52 @@ def test_very_many_adds_give_their_sums_and_meet_no_conflict(db, other, adds, by
         other.set(("A", 0), 5 * by)
     later = [(number + more) * by for number in range(1, adds // 2) for more in (0, 1)]
     assert block.sums == [7, 5 * by, 6 * by, *later]
+
+
+WAYS_TO_READ = {
+    "get": lambda db: int(db.get(("BEDS", "west"))),
+    "increment": lambda db: db.increment(("BEDS", "west"), 0),
+    "walk": lambda db: int(db["BEDS"].to_dict()["west"]),
+    "merge": lambda db: db.merge(("COPY",), ("BEDS",)) or int(db.get(("COPY", "west"))),
+}
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+@pytest.mark.parametrize("read", WAYS_TO_READ.values(), ids=WAYS_TO_READ)
+def test_a_try_that_will_fail_sees_no_half_of_a_transfer(db, other, read, is_cached):
+    other["BEDS"] = {"east": 5, "west": 5}
+    tries, seen = itertools.count(), []
+
+    def count_beds(block):
+        east = int(db.get(("BEDS", "east")))
+        if next(tries) == 0:
+            other["BEDS"] = {"east": 0, "west": 10}
+            for _ in range(3 * is_cached):
+                other.get(("BEDS", "west"))
+        seen.append(east + read(db))
+
+    db.transact(count_beds)
+    assert seen == [10]
+
+
+def test_tries_that_are_cut_short_at_a_read_soon_come_to_an_end(larch, shared, db):
+    beds, tries, stop = range(200), itertools.count(1), threading.Event()
+
+    def shuffle():
+        with larch.connect(shared.agents[0].socket) as own:
+            for turn in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+                with own.atomic():
+                    for bed in beds:
+                        own.set(("BEDS", bed), turn)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(shuffle)
+        try:
+            wait_for(lambda: db.get(("BEDS", 0)))
+            assert len(db.transact(lambda _: next(tries) and {db.get(("BEDS", bed)) for bed in beds})) == 1
+        finally:
+            stop.set()
+    assert next(tries) <= 20
 
 
 def test_a_merge_copies_what_the_block_has_written(db, other):

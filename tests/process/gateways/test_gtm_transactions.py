@@ -295,23 +295,23 @@ def test_an_unlock_after_a_write_waits_for_the_commit(pair, tmp_path, unlock):
 def test_a_transaction_that_gave_a_name_back_comes_after_whoever_wrote_under_it(pair):
     m, other = pair
     m.run("set ^N=0")
-    other.run("lock +^BUSY")
-    m.run("tstart () lock +^N set (mine,^N)=^N+1 lock -^N,+^BUSY:.1,+^BUSY:.1 write:'$trestart ! "
+    m.run("""tstart () lock +^N set (mine,^N)=^N+1 lock -^N zsystem "true" write:'$trestart ! """
           "read:'$trestart go tcommit  write mine")
     assert other.run("lock +^N set (mine,^N)=^N+1 lock -^N write mine") == "1"
     assert m.run("") == "2"
     assert other.run("lock +^N write ^N") == "2"
 
 
-def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair):
+@pytest.mark.parametrize("wait", ['zsystem "true"', "lock +^BUSY:2.1"])
+@pytest.mark.parametrize("thought", [0.2, 3])
+def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair, wait, thought):
     m, other = pair
     m.run("set ^N=0")
     other.run("lock +^BUSY")
-    m.run("tstart () lock +^N set ^N=^N+1 lock -^N,+^BUSY:.1,+^BUSY:.1 write:'$trestart ! "
-          "read:'$trestart go tcommit")
+    m.run(f"tstart () lock +^N set ^N=^N+1 lock -^N {wait} write:'$trestart ! read:'$trestart go tcommit")
     other.run("lock +^N set mine=^N+1")
     m.start("")
-    other.run("hang .2 set ^N=mine lock -^N")
+    other.run(f"hang {thought} set ^N=mine lock -^N")
     assert m.result() == ""
     assert other.run("lock +^N write ^N") == "2"
 
@@ -333,11 +333,23 @@ def test_a_transaction_may_unlock_more_names_than_a_session_may_hold(gtm):
     other.run("lock +^A(1,1000)")
     pause(m, f'tstart  xecute "for i=1:1:100 lock +({names}) set ^A(i)=1 lock -({names})" PAUSE tcommit')
     assert other.run("lock +^A(1,1):0 write $test lock +^A(100,1):0 write $test") == "01"
+    other.run("lock -^A(100,1)")
     assert m.run("") + other.run("lock +^A:0 write $test,^A(100)") == "11"
 
 
+@pytest.mark.parametrize("names", [1500, 25000])
+def test_no_commit_passes_the_holder_of_its_last_name_among_very_many(gtm, names):
+    m, other = gtm.mumps(), gtm.mumps()
+    listed = ",".join(f"^A(i,{n})" for n in range(250))
+    pause(m, f'tstart  xecute "for i=1:1:{names // 250} lock +({listed}) set ^A(i)=1 lock -({listed})" '
+             'zsystem "true" PAUSE tcommit')
+    other.run(f"lock +^A({names // 250},249)")
+    assert "TRESTNOT" in m.run("")
+    assert other.run("write $data(^A)") == "0"
+
+
 @pytest.mark.parametrize("wait", ["hang .01", 'open "/dev/null" close "/dev/null"', "if $&larch.pid(1)!1",
-                                  "lock +^BUSY:0"])
+                                  "lock +^BUSY:0", "lock +^BUSY:.1"])
 def test_nobody_gets_between_an_unlock_and_its_commit(pair, wait):
     m, other = pair
     other.run("lock +^BUSY")

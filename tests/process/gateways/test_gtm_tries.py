@@ -338,14 +338,26 @@ def test_a_transaction_that_reads_a_socket_gives_its_unlocked_name_back(gtm):
 
 
 @pytest.mark.parametrize("start", ["tstart ", "tstart ()"])
-def test_a_commit_takes_no_name_that_was_given_back(cluster, either, start):
+def test_a_program_that_locks_in_the_same_order_waits_for_the_commit(cluster, either, start):
     m, other = either.mumps(), either.mumps()
     other.run("lock +^BUSY")
-    assert m.run(f"{start} lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1,+^NEXT write ! read go "
+    assert m.run(f"{start} lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^NEXT write ! read go "
                  "write $trestart tcommit  lock") == ""
     other.start("lock +^L,+^NEXT write ^A")
-    await_waiter(cluster, "^NEXT")
+    await_waiter(cluster, "^L")
     assert m.run("") + other.result() == "01"
+
+
+@pytest.mark.parametrize("start, said, stored", [("tstart ", "TRESTNOT", "0"), ("tstart ()", "1", "1")])
+def test_a_commit_that_its_next_holder_awaits_meets_a_conflict(cluster, either, start, said, stored):
+    m, other = either.mumps(), either.mumps()
+    assert m.run(f"""{start} lock +^L set ^A=1 lock -^L zsystem "true" lock +^NEXT write:'$trestart ! """
+                 "read:'$trestart go set tries=$trestart tcommit  lock  write tries") == ""
+    other.start("lock +^L,+^NEXT write $data(^A) lock")
+    await_waiter(cluster, "^NEXT")
+    assert said in m.run("")
+    m.run("trollback:$tlevel")
+    assert other.result() + other.run("write $data(^A)") == "0" + stored
 
 
 def test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant(cluster, make_directory):

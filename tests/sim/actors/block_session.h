@@ -19,6 +19,10 @@ class BlockSession final : public AsyncSession {
   void follow_up(Call step, Place place, Callback done) override;
 
   LogPoint restamp(const Provenance& provenance) const override { return real_.restamp(provenance); }
+  Vintage newest_vintage() const override { return real_.newest_vintage(); }
+  void peek_at_answers(absl::FunctionRef<bool(const Read&, const Result&)> visit) const override {
+    real_.peek_at_answers(visit);
+  }
   Key edge_of(const Query& query) const override { return real_.edge_of(query); }
   void fail_in_place(Result failure, Callback done) override { real_.fail_in_place(failure, done); }
   void await_turn(Callback done) override { real_.await_turn(done); }

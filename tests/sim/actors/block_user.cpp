@@ -108,6 +108,7 @@ void BlockUser::on_answer(size_t position, Result result) {
 void BlockUser::end_try() {
   const Step& end = made_[program_.steps.size() - 1];
   const bool has_committed = is(end, BlockStep::commit) && end.result->ok();
+  if (!has_committed) caller_.end_failed_try(reads_before_writes());
   std::vector<const Step*> lasting = has_committed ? standing() : std::vector<const Step*>();
   if (program_.behind) lasting.push_back(&made_.back());
   expect(counts_with(lasting, true), "after a block");

@@ -122,6 +122,23 @@ void Caller::end_local_transaction(const History::Start& start, const std::vecto
   history_.end_reads(diary_, start, observed);
 }
 
+void Caller::end_failed_try(const std::vector<Observation>& observed) {
+  if (observed.size() < 2) return;
+  timeline_.tally("failed tries of blocks with several reads");
+  const auto has_instant = [&history = history_, observed] {
+    for (Version version = history.versions(); version-- > 0;) {
+      const auto is_true = [&](const Observation& each) {
+        return history.answers(version, each.read, each.answer);
+      };
+      if (std::ranges::all_of(observed, is_true)) return true;
+    }
+    return false;
+  };
+  history_.add_check({has_instant, [session = diary_.number] {
+                        return fmt::format("a block of session #{} had answers of no instant", session);
+                      }});
+}
+
 void Caller::send(const Command& command, Deferral deferral, const Callback& done) {
   // Some programs use only execute(), where a covered lock is answered in its turn.
   const bool tries = deferral == Deferral::yes || diary_.number % 2 == 0;

@@ -22,6 +22,7 @@ class Caller {
   // As in a deferred scope. `done` runs inside the call if the library accepts it.
   void defer(const Command& command, const Callback& done);
   void commit(const Commit& commit, Attempt attempt, const Callback& done);
+  void end_failed_try(const std::vector<Observation>& observed);  // They too must be of one instant.
   void end_local_transaction(const History::Start& start, const std::vector<Observation>& observed);
   void barrier(const Callback& done);
   // For a call that is about to be made on the session itself. Each returns its callback.

@@ -89,11 +89,9 @@ Ticket Session::enqueue(larch::Call call, bool stands_alone, std::optional<clien
   ticket.caller_ = caller_;
   const auto state = ticket.state_ = std::make_shared<Ticket::State>();
   ++engine().unanswered;
-  const bool is_lock = std::get_if<Lock>(std::get_if<Command>(&call)) != nullptr;
-  const Callback done = [&own = engine(), state, is_lock](Result result) {
+  const Callback done = [&own = engine(), state](Result result) {
     const sim::SimulatedEngine::Scope scope(own);
     --own.unanswered;
-    if (is_lock && !result.ok()) own.last_refused_lock = own.timeline.now();
     state->result = std::move(result);
     if (state->is_awaited) own.wake();
     if (state->notice) state->notice();

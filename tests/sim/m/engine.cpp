@@ -256,11 +256,6 @@ Attempt SimulatedEngine::attempt_of(const Command& request, const Caller& sender
   Attempt attempt = trace.carry(first, write, commit->is_of_run);
   attempt.updates = commit->updates;
   if (checkpoint) attempt.began = checkpoint->time;
-  // As the manual says, a try gives back what it has unlocked once it waits for a lock, or long for anything
-  // else.
-  if (const Time began = trace.steps.at(memory.try_began).time;
-      !commit->is_of_run && (last_refused_lock >= began || timeline.now() >= began + shortened_for_drift(5s)))
-    std::erase_if(attempt.guards, [this](const Hold& hold) { return !memory.locks.contains(hold.name); });
   if (commit->is_of_run && writing && !attempt.updates.empty() &&
       std::holds_alternative<Increment>(attempt.updates.back()) &&
       codec::encode(*writing) == codec::encode(Command(attempt.updates.back()))) {

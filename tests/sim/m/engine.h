@@ -125,7 +125,6 @@ struct SimulatedEngine {
   std::optional<size_t> carrier;   // Of that.
   std::set<Key> names_used;
   size_t unanswered = 0;
-  Time last_refused_lock = Time::min();
   std::shared_ptr<Caller> caller;
 
   std::optional<gtm::Interpreter> interpreter;

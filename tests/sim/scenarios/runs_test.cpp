@@ -213,6 +213,35 @@ TEST_P(Runs, AWaiterForItsOwnLockDoesNotStopItLockingBelowThat) {
   EXPECT_EQ(counts.waits(), 1);
 }
 
+// Its wait for the log outlasts its patience, so it gives the chart back.
+TEST_P(Runs, NoCommitPassesTheNextHolderOfANameThatItGaveBack) {
+  const Key log = Key::of("LOG");
+  const auto add_dose = [this](Mumps& m) { m.set(a, std::to_string(std::stoi(m.get(a)) + 1)); };
+  ASSERT_TRUE(call(*clerk, Lock{{log}}).ok());
+  const Pending save = launch(*one, [&](Mumps& m) {
+    in_transaction(m, [&] {
+      m.hang(1ms);
+      m.lock({name});
+      add_dose(m);
+      m.unlock({name});
+      m.lock({log});
+      m.unlock({log});
+    });
+  });
+  run(100ms);
+  const Pending nurse = launch(*other, [&](Mumps& m) {
+    m.lock({name});
+    const int doses = std::stoi(m.get(a));
+    m.hang(4s);
+    m.set(a, std::to_string(doses + 1));
+    m.unlock({name});
+  });
+  run(2500ms);
+  ASSERT_TRUE(call(*clerk, Unlock{{log}}).ok());
+  ASSERT_TRUE(await(nurse).ok() && await(save).ok());
+  EXPECT_EQ(call(*clerk, Get{a}).value, "2");
+}
+
 TEST_P(Runs, NoWarningIsSwallowed) {
   ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
   world().clients().back().pause();

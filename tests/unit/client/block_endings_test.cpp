@@ -24,9 +24,11 @@ class BlockEndings : public ClientTest {
       const auto requests = sent<wire::Request>();
       is_busy = !all_reads.empty() || !requests.empty();
       for (const wire::Reads& reads : all_reads) {
-        if (const auto* claim = std::get_if<Claim>(&reads.reads.front()))
+        const auto* claim = std::get_if<Claim>(&reads.reads.front());
+        const bool asks_if_unwritten = claim != nullptr && !claim->unwritten.empty();
+        if (claim != nullptr && !asks_if_unwritten)
           asked.emplace_back(claim->reads.empty() ? "end claim" : "claim");
-        answer(reads, {{}});
+        answer(reads, {{.flag = asks_if_unwritten}});
       }
       for (const wire::Request& request : requests) {
         const std::string& word = asked.emplace_back(word_for(request.command));

@@ -32,6 +32,10 @@ class Blocks : public ClientTest, protected model::Calls {
       std::vector<Result> results;
       for (const Read& read : reads.reads) {
         const auto* claim = std::get_if<Claim>(&read);
+        if (claim != nullptr && !claim->unwritten.empty()) {
+          results.push_back({.flag = !doubts_ || below(2) == 0});
+          continue;
+        }
         if (claim != nullptr) claims_.push_back(*claim);
         results.push_back(claim != nullptr ? Result() : model::answer_of(stored_.tree, read));
       }
@@ -53,7 +57,8 @@ class Blocks : public ClientTest, protected model::Calls {
     if (const auto* batch = std::get_if<Batch>(&command)) {
       for (const Unlock& unlock : batch->unlocks) count(unlock, -1);
     }
-    if (std::holds_alternative<Commit>(command) && verdict_ != Status::ok) return {verdict_};
+    const auto* commit = std::get_if<Commit>(&command);
+    if (commit != nullptr && !commit->keeps_turn.value && verdict_ != Status::ok) return {verdict_};
     for (const Update& update : updates_of(command)) apply_to(stored_.tree, update);
     return {};
   }
@@ -105,6 +110,7 @@ class Blocks : public ClientTest, protected model::Calls {
   State stored_;
   State before_;
   Status verdict_ = Status::ok;
+  bool doubts_ = false;  // The leader is not always sure that a span is unwritten.
   std::vector<Claim> claims_;
   int unanswered_ = 0;
   size_t exchanges_ = 0;
@@ -112,6 +118,7 @@ class Blocks : public ClientTest, protected model::Calls {
 };
 
 TEST_F(Blocks, PipelinedCallsActInOrderAndAllOrNoneApply) {
+  doubts_ = true;
   for (int round = 0; round < 1500 && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
     std::vector<State> levels = {before_};
@@ -141,14 +148,14 @@ TEST_F(Blocks, PipelinedCallsActInOrderAndAllOrNoneApply) {
   }
 }
 
-TEST_F(Blocks, ARunOfReadsAndIncrementsSharesOneTrip) {
+TEST_F(Blocks, ARunOfReadsAndIncrementsSharesOneTripAndOneCheck) {
   for (int i = 0; i < 50; ++i) {
     block_->read(Get{Key::of("A", i)}, expecting({}));
     block_->execute(Increment{Key::of("N", i)}, expecting({.value = "1"}));
   }
   serve_all();
   EXPECT_EQ(unanswered_, 0);
-  EXPECT_EQ(exchanges_, 1);
+  EXPECT_EQ(exchanges_, 2);
 }
 
 TEST_F(Blocks, ALargeCommitKeepsItsPlaceBehindARead) {

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <set>
 #include <utility>
 #include <vector>
 
 #include "base/time.h"
-#include "tree/operations.h"
-#include "tree/spans.h"
+#include "client/reads/claims.h"
 
 namespace larch::gtm {
 
@@ -24,26 +22,12 @@ class LostTries {
     timed_out_before_.clear();
   }
   bool are_any() const { return count_ > 0; }
-  bool are_several() const { return count_ > 1; }
   // A file would now shut out every other writer.
   bool is_last_try() const { return count_ >= kBeforeLastTry; }
   // Tries alone prove nothing in a crowd, and nor does time alone in an outage.
   bool is_hopeless(Instant now) const { return count_ >= kLeastTries && now - first_loss_ >= kPatience; }
 
-  // If every try was cut short, nobody knows all that the next needs. So it claims to write what they read,
-  // and from the third on the whole of those globals.
-  void widen(Claim& claim) const {
-    std::vector<Span> spans = std::move(claim.writes);
-    for (const Span& span : claim.reads) {
-      spans.push_back(span);
-      if (const Span global = global_at(span); are_several() && !global.empty()) spans.push_back(global);
-    }
-    claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
-  }
-  static Span global_at(const Span& span) {  // In which it begins, if any.
-    const size_t end = span.begin.find('\0');
-    return end == std::string::npos ? Span{} : Span::subtree({span.begin.substr(0, end + 1)});
-  }
+  void widen(Claim& claim) const { client::widen_after_short_tries(claim, count_); }
 
   // A wait for a lock ends a turn. So from the last try on, a LOCK that has timed out before doesn't wait.
   void on_lock_timeout(const std::vector<Key>& names) {

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "gtm/library/engine/errors.h"
-#include "gtm/library/host.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/transactions/long_turn.h"
 #include "gtm/library/transactions/time_limit.h"
@@ -20,8 +19,6 @@ namespace {
 constexpr uint32_t kLastTry = 3;
 constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 constexpr int kMostRenewals = 4;
-constexpr Duration kPatienceWithHolder = 2s;
-constexpr Duration kLongestPause = 32ms;
 
 }  // namespace
 
@@ -149,6 +146,11 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a transaction that changes a local file can't read Larch's nodes too");
   has_reached_commit_ = true;
   leave_turn_if_outgrown();
+  // A holder of a name that was given back may have read what this would replace.
+  if (has_updates() && !unseen_locks_.take_back()) {
+    on_conflict({});
+    return false;
+  }
   if (runs_.owes_output() && shared_.has_writes()) {
     // No conflict can be hidden once that has left, so it goes back for a turn first.
     if (runs_.is_first_guarded_try() && !shared_.reads().empty()) on_conflict({});
@@ -197,7 +199,7 @@ void Transactions::take_turn() {
 // A file's fourth try shuts out every writer. This one shuts out those of each global as it comes to it.
 void Transactions::grow_turn(const Span& next) {
   if (!lost_.is_last_try() || !has_turn_ || BootClock::now() >= began_ + kLongestClaim) return;
-  const Span global = LostTries::global_at(next);
+  const Span global = client::global_at(next);
   if (global.empty() || is_within_one(guessed_claim_, global) || std::ranges::count(grown_to_, global) > 0)
     return;
   grown_to_.push_back(global);
@@ -264,20 +266,10 @@ Result Transactions::verdict_on(Step step) {
   if (step == Step::check)
     return unless_error(
         checks_.verdict_on(shared_.check_requests(is_at_floor, process_.restamp(), Transaction::Turn::kept)));
-  // A holder of a name that was given back may have read what this will replace. But it may also be waiting
-  // for this commit, so the wait has an end.
-  const Instant end = BootClock::now() + kPatienceWithHolder;
-  for (Duration pause = 1ms;; pause = std::min(2 * pause, kLongestPause)) {
-    const bool yields = shared_.has_writes() && BootClock::now() < end;
-    std::vector<Command> requests = shared_.commit_requests(
-        is_at_floor, process_.restamp(), yields ? unseen_locks_.given_back() : std::vector<Key>());
-    if (requests.empty()) return {};
-    has_turn_ = false;
-    Result verdict = unless_error(process_.execute_all(std::move(requests)));
-    if (verdict.ok() || verdict.number != kLockIsTaken) return verdict;
-    LARCH_CHECK(yields);
-    sleep_for(pause);
-  }
+  std::vector<Command> requests = shared_.commit_requests(is_at_floor, process_.restamp());
+  if (requests.empty()) return {};
+  has_turn_ = false;
+  return unless_error(process_.execute_all(std::move(requests)));
 }
 
 bool Transactions::succeeds(Step step) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/planted.h"
+#include "client/reads/one_instant.h"
 #include "client/transaction/transaction.h"
 #include "gtm/gnp/holds.h"
 #include "gtm/library/process.h"
@@ -11,7 +12,6 @@
 #include "gtm/library/transactions/checks.h"
 #include "gtm/library/transactions/handlers.h"
 #include "gtm/library/transactions/lost_tries.h"
-#include "gtm/library/transactions/one_instant.h"
 #include "gtm/library/transactions/read_log.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
@@ -124,7 +124,7 @@ class Transactions final : rewind::State {
   uint64_t inputs_ = 0;        // The process's, at the last call.
   Duration lock_waits_{};      // Of that, those that no turn could outlast.
   Duration last_work_{};       // The last try's time, less those.
-  OneInstant instant_;
+  client::OneInstant instant_;
   Checks checks_{process_};
   Handlers handlers_{process_.interpreter()};
   bool is_starting_job_ = false;

@@ -1,31 +1,70 @@
 #include "gtm/library/transactions/unseen_locks.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "base/planted.h"
 #include "gtm/library/guards/interrupts.h"
 
 namespace larch::gtm {
 namespace {
 
 constexpr Duration kLongestWait = 5s;
-constexpr size_t kMostNames = 16384;  // That leaves the program some of the locks that a session may have.
+// A program that locks in the opposite order may wait as long, so it is below FileMan's timeout of 3 s.
+constexpr Duration kLongestLockWait = 2s;
+// These leave the program some of the locks that a session may have.
+constexpr size_t kMostKept = 16384;
+constexpr size_t kMostAtCommit = kMostKept + kMaxLockNames;
 
 }  // namespace
 
 Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
-  const bool may_wait = !held_.empty() && !wait.has_timed_out();
-  Result result = process_.lock(names, LockMode::exclusive,
-                                may_wait ? LockWait{[] { return true; }, wait.must_yield} : wait);
+  if (held_.empty()) return process_.lock(names, LockMode::exclusive, wait);
   // A program may also wait by asking again and again.
-  if (!result.ok() && !held_.empty() && (may_wait || !refused_.insert(names.front()).second)) give_back();
-  if (may_wait && !result.ok()) result = process_.lock(names, LockMode::exclusive, wait);
-  return result;
+  const Instant began = std::min(first_refusal_, BootClock::now());
+  const Instant end = began + kLongestLockWait;
+  Result result =
+      process_.lock(names, LockMode::exclusive,
+                    {.has_timed_out = [&] { return wait.has_timed_out() || BootClock::now() >= end; },
+                     .must_yield = wait.must_yield,
+                     .deadline = std::min(wait.deadline, end),
+                     .ends_at_deadlock = true});
+  if (result.status != Status::lock_timeout && result.status != Status::deadlock) return result;
+  first_refusal_ = began;
+  if (result.status != Status::deadlock && BootClock::now() < end) return result;
+  give_back();
+  return process_.lock(names, LockMode::exclusive, wait);
 }
 
 std::vector<Key> UnseenLocks::keep_until_commit(std::vector<Key> names) {
-  std::erase_if(names,
-                [this](const Key& name) { return held_.size() < kMostNames && held_.insert(name).second; });
+  std::erase_if(names, [this](const Key& name) {
+    if (held_.contains(name)) return false;
+    if (held_.size() >= kMostKept) {
+      note_given_back(name);
+      return false;
+    }
+    given_back_.erase(name);
+    return held_.insert(name).second;
+  });
+  make_room();
   return names;
+}
+
+void UnseenLocks::note_given_back(const Key& name) {
+  for (Key above = name; above.depth() > 0;) {
+    if (given_back_.contains(above = above.parent())) return;
+  }
+  given_back_.insert(name);
+}
+
+// The deepest names make way for their parents.
+void UnseenLocks::make_room() {
+  while (held_.size() + given_back_.size() > kMostAtCommit) {
+    const size_t deepest = std::ranges::max(given_back_, {}, &Key::depth).depth();
+    if (deepest == 0) return;
+    for (const Key& name : std::exchange(given_back_, {}))
+      given_back_.insert(name.depth() == deepest ? name.parent() : name);
+  }
 }
 
 void UnseenLocks::before_wait() {
@@ -39,19 +78,32 @@ void UnseenLocks::before_waiting_again() {
 }
 
 void UnseenLocks::give_back() {
-  first_wait_ = kNever;
+  first_wait_ = first_refusal_ = kNever;
   if (held_.empty() || process_.is_exiting()) return;
-  const std::set<Key> names = std::exchange(held_, {});
-  for (const Key& name : names) {
-    if (given_back_.size() < kMaxLockNames) given_back_.insert(name);
+  const std::vector<Key> names(held_.begin(), held_.end());
+  given_back_.merge(std::exchange(held_, {}));
+  process_.give_back(names);
+}
+
+bool UnseenLocks::take_back() {
+  if (given_back_.empty() || planted(Bug::commit_past_next_holder)) return true;
+  std::erase_if(given_back_, [this](const Key& name) { return held_.contains(name); });
+  const LockWait wait = LockWait::until(BootClock::now() + kLongestLockWait);
+  while (!given_back_.empty()) {
+    const auto end =
+        std::next(given_back_.begin(), std::min<ptrdiff_t>(std::ssize(given_back_), kMaxLockNames));
+    const std::vector<Key> names(given_back_.begin(), end);
+    Result grant = process_.lock(names, LockMode::exclusive, wait);
+    if (grant.status == Status::lock_timeout) return false;
+    or_throw(std::move(grant));
+    for (const Key& name : names) held_.insert(given_back_.extract(name));
   }
-  process_.give_back({names.begin(), names.end()});
+  return true;
 }
 
 void UnseenLocks::end_try() {
   give_back();
   given_back_.clear();
-  refused_.clear();
 }
 
 }  // namespace larch::gtm

@@ -8,9 +8,8 @@
 namespace larch::gtm {
 
 // Names that a transaction holds, though its program has unlocked them after a write. The next holder must
-// see that write, so they last to the commit. A wait for a lock could then close a cycle that the program
-// would never have made, so they are given back first. They then stay so, as on a file: a commit takes no
-// lock. It only lets a brief holder finish first, who on a file would have been done in microseconds.
+// see that write, so they last to the commit. They are given back only if the program may be waiting for
+// somebody who needs one. Invariant: a commit applies only while its session holds them all.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
@@ -24,16 +23,19 @@ class UnseenLocks {
   void before_wait();
   void before_waiting_again();  // In the engine's system call.
   void give_back();
+  // Before a commit. False if another session keeps one, which may be waiting for that commit.
+  bool take_back();
   void end_try();
-  // What the commit should find free.
-  std::vector<Key> given_back() const { return {given_back_.begin(), given_back_.end()}; }
 
  private:
+  void note_given_back(const Key& name);
+  void make_room();
+
   Process& process_;
   std::set<Key> held_;
-  std::set<Key> given_back_;
-  Instant first_wait_ = kNever;  // With those.
-  std::set<Key> refused_;        // The first name of each command that was.
+  std::set<Key> given_back_;        // Or their ancestors, if they are too many to hold.
+  Instant first_wait_ = kNever;     // Since it has held some.
+  Instant first_refusal_ = kNever;  // Of a lock call, likewise.
 };
 
 }  // namespace larch::gtm

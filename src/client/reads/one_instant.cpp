@@ -1,11 +1,11 @@
-#include "gtm/library/transactions/one_instant.h"
+#include "client/reads/one_instant.h"
 
 #include <algorithm>
 
-#include "gtm/library/transactions/lost_tries.h"
+#include "client/reads/claims.h"
 #include "tree/transaction/reach.h"
 
-namespace larch::gtm {
+namespace larch::client {
 namespace {
 
 constexpr size_t kMostUnwritten = 64;
@@ -50,7 +50,7 @@ bool OneInstant::is_known_unwritten(const Span& span, Vintage vintage) const {
 std::optional<Span> OneInstant::surroundings() const {
   if (try_.news.empty() || !try_.is_news_copied) return std::nullopt;
   const std::string& news = try_.news.front().begin;
-  Span wide = LostTries::global_at(try_.news.front());
+  Span wide = global_at(try_.news.front());
   if (wide.empty()) return std::nullopt;
   // Writes lie together, so this keeps clear of all keys that part from the news where a written one does.
   const auto parting = [&](const std::string& key) { return key.substr(0, shared_bytes(key, news) + 1); };
@@ -105,4 +105,4 @@ void OneInstant::end_try() {
   try_ = {};
 }
 
-}  // namespace larch::gtm
+}  // namespace larch::client

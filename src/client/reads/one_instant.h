@@ -4,7 +4,7 @@
 
 #include "wire/commands.h"
 
-namespace larch::gtm {
+namespace larch::client {
 
 // Keeps track of an instant at which all that a try has read was true. The answers that came with its turn
 // agree with each other. A cached copy of a vintage from before that instant was true then too.
@@ -13,6 +13,7 @@ class OneInstant {
  public:
   void on_turn(LogPoint began) { try_.point = began; }
   void on_answer(const Read& read, const Result& answer);  // Each that didn't come with the turn.
+  void on_answer_of_instant() { ++try_.asked; }            // In its place, if that is known.
   void doubt(const Span& span);  // What it has read there is to count as news again.
   void note(Vintage vintage) {
     old_ = std::max(old_, vintage);
@@ -64,4 +65,4 @@ class OneInstant {
   Try try_;
 };
 
-}  // namespace larch::gtm
+}  // namespace larch::client

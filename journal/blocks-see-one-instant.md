@@ -1,0 +1,28 @@
+# A block's tries see one instant
+
+## The problem
+
+M's tries are checked at each read. Those of Python, C and C++ were checked only at the commit, so [a failing one](bugs/failing-try-reads-torn-values.md) could print, send or loop on a state that never was.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A view for each try | Not built. Every transaction would open and close one on all replicas, and no cache could answer it. |
+| The read carries its check | Not built. It needs a new message, and a look at the leader's window of writes for every answer. |
+| Check each answer by itself, as M does | A pipeline of 100 uncached calls took 297 exchanges with the test's fake leader, in place of 1. |
+| **The same, but answers that have already come share the question** | That pipeline takes 2. |
+
+`BlockInstant` uses M's `OneInstant`, which moved to the client. It asks nothing if the answer is the try's first, is from a copy that the process had before the try, or follows only copies that still hold. Otherwise it asks the leader whether anybody has written there since the try's instant. Only if that is doubtful does it check all the reads, through the log.
+
+## What I guessed wrong
+
+I took the answers in one message to be of one instant. They aren't: the server reads each from the moving store, and gives them one date only as a lower bound.
+
+A try that is cut short hasn't shown all that it needs, so a function that reads 200 busy nodes could gain only a few in each try. Blocks now widen their claims as M does.
+
+A walk's page counts only as far as its loop has got. But a check that moves the instant must cover the rest of the page, which the loop may yet see.
+
+## M's handlers
+
+The same rule doesn't end [a handler's later instant](bugs/trap-reads-later-instant.md). A block's read can fail, since its program is ready for `conflict`. To restart a handler or raise an error in it [was tried](bugs/restart-in-trap-drops-transaction.md), and was worse. It would need the old value, and by the time a handler begins, no server may have that. Only a view from the try's first read would do.
