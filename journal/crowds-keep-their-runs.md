@@ -1,6 +1,6 @@
 # A crowd keeps its runs
 
-[Chains of turns](slow-turns.md) have since replaced rules 4 and 6, and the way back.
+[Chains of turns](slow-turns.md) have since replaced rule 6, and [berths](berths.md) rule 4 and the way back.
 
 **Problem.** Once the clock was a read, a crowd was quick until it collapsed, and then it stayed down. 256 users who add to one file fell to 14 saves a second, and waited 37 s. On 20 machines the backlog didn't drain in 170 s.
 

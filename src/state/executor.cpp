@@ -53,8 +53,9 @@ void Executor::begin_entry(ClusterTime elapsed) {
   const ClusterTime now = tables_.now;
   for (Session* session : tables_.sessions.lapsed(now, elapsed)) {
     const size_t own = job_of(tables_, session->id) != 0 ? 1 : 0;
-    if (!tables_.sessions.reprieve(*session, tables_.locks->hold_count_of(session->id) > own, now))
-      end_session(*session, Phase::expired);
+    const bool has_locks =
+        tables_.locks->hold_count_of(session->id) > own || tables_.locks->has_berth(session->id);
+    if (!tables_.sessions.reprieve(*session, has_locks, now)) end_session(*session, Phase::expired);
   }
   while (const auto waiter = tables_.locks->overdue_waiter(now)) {
     fail_wait(*tables_.sessions.find(*waiter), Locks::timed_out());

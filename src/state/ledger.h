@@ -49,6 +49,7 @@ enum class Table : char {
   holds = 'H',
   ended_holders = 'E',
   waits = 'W',
+  berths = 'n',
   marks = 'a',
   mark_counter = 'b',
   // Of state/frozen/locks.

@@ -32,6 +32,16 @@ LockInfo info_of(const Tables& tables, const Wait& wait, Key name) {
           tables.now - wait.since};
 }
 
+// It is listed as the wait that it ends.
+LockInfo info_of(const Tables& tables, const Berth& berth, Key name) {
+  return {std::move(name),
+          LockMode::exclusive,
+          0,
+          berth.session,
+          tables.sessions.at(berth.session).identity.owner,
+          tables.now - berth.since};
+}
+
 // Goes through the tree in order, and fills one page.
 struct Lister {
   // False once the page is full.
@@ -61,6 +71,8 @@ struct Lister {
     std::stable_sort(page.locks.begin() + static_cast<ptrdiff_t>(before), page.locks.end(),
                      [](const LockInfo& one, const LockInfo& other) { return one.age > other.age; });
     if (node.queue) {
+      for (const auto& [ticket, berth] : node.queue->berths_here)
+        page.locks.push_back(info_of(tables, *berth, name));
       const Wait* last = nullptr;  // A list may repeat a name.
       for (const Spot& spot : node.queue->wanted) {
         if (std::exchange(last, spot.wait) != spot.wait) page.locks.push_back(info_of(tables, *last, name));

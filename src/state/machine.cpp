@@ -139,6 +139,7 @@ class Machine::Parts {
     LockTable* locks = tables.locks->table();
     if (locks == nullptr) return;
     outcome.successions = take_successions(tables, *locks);
+    outcome.berths = locks->take_new_berths();
     outcome.rulings = referee.look(locks->waits(), locks->holds(), tables.now);
     if (const auto next = referee.next_look(locks->waits())) outcome.next_look = *next - tables.now;
   }

@@ -93,8 +93,9 @@ struct Succession {
 // One of a list of locks, which a commit could not take now.
 struct TakenLock {
   size_t position = 0;
-  SessionId holder;     // None if only a waiter is in its way.
-  Duration held_for{};  // For ever, if a grant would warn of an expiry.
+  SessionId holder;               // None if only a waiter is in its way.
+  Duration held_for{};            // For ever, if a grant would warn of an expiry.
+  bool is_behind_berths = false;  // Or waits for those. So others have given up their claims for it.
 };
 
 // What the steps of one merge will read, in order.
@@ -115,7 +116,8 @@ struct Outcome {
       doomed;  // Refused from now on. They keep their locks until they are among the ended.
   std::vector<SessionId> ended;
   std::vector<std::pair<SessionId, RequestNumber>> queued;  // Lock calls that began to wait.
-  std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
+  std::vector<std::pair<SessionId, Key>> berths;  // Those granted, in order, each with its first name.
+  std::vector<LargeReplies> large_replies;        // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
   std::optional<Duration> next_lapse;    // The same, for leases alone.
   // Sources and destinations of the merges that need more MergeSteps, and the counters of large commits that

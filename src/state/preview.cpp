@@ -41,14 +41,20 @@ std::vector<TakenLock> find_taken(const Tables& tables, SessionId session,
   for (size_t position = 0; table != nullptr && position < locks.size(); ++position) {
     const Key& name = locks[position].name;
     const LockMode mode = locks[position].is_shared ? LockMode::shared : LockMode::exclusive;
-    if (table->can_grant(session, {{name}, mode}, false)) continue;
+    const bool is_brief = locks[position].is_brief;
+    if (table->can_grant(session, {{name}, mode}, {.is_brief = is_brief})) continue;
     TakenLock& taken = all.emplace_back(TakenLock{position});
-    table->tree().find(name.bytes).any_against(mode, [&](LockNode& at, Kind kind) {
+    const Place place = table->tree().find(name.bytes);
+    place.any_against(mode, [&](LockNode& at, Kind kind) {
       const Stake* hold = at.first_live(kind, table->holds().of(session));
       if (hold != nullptr) taken = {position, hold->holder->key.session, tables.now - hold->since};
       return hold != nullptr;
     });
-    if (table->can_grant(session, {{name}, mode}, false, /*leaves_warnings=*/true))
+    const bool has_berth_wait =
+        place.is_exact && place.node->queue && place.node->queue->wanted_for_berths > 0;
+    taken.is_behind_berths = !table->has_berth(session) &&
+                             (has_berth_wait || (!taken.holder && place.has_berth_before(Asker().ticket)));
+    if (table->can_grant(session, {{name}, mode}, {.is_brief = is_brief, .leaves_warnings = true}))
       taken.held_for = Duration::max();
   }
   return all;

@@ -95,7 +95,7 @@ struct ClaimedLock {
   bool is_shared = false;
   bool waits = true;      // Else its holder is no reason to put off the turn.
   bool is_brief = false;  // Its commit is expected to free it again.
-  Duration patience{};    // What is left of its timeout, if the run began there and so can count this wait.
+  Duration patience{};    // Only from M processes of 0.10.0: what is left of its timeout.
   LARCH_OPEN_FIELDS(name, is_shared, waits, is_brief, patience)
 };
 

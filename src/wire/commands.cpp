@@ -163,6 +163,8 @@ void check(const Command& command) {
             if (lock.timeout && *lock.timeout < 0ms) {
               throw Error(Status::invalid, "a lock's timeout can't be negative");
             }
+            if (lock.is_berth.value && lock.mode == LockMode::shared)
+              throw Error(Status::invalid, "a shared lock has no berths");
           },
           [](const Unlock& unlock) { check_names(unlock.names); },
           [](const UnknownCommand& /*command*/) {
@@ -180,6 +182,11 @@ bool is_valid(const Command& command) {
   } catch (const Error&) {
     return false;
   }
+}
+
+bool asks_for_berth(const Command& command) {
+  const auto* lock = std::get_if<Lock>(&command);
+  return lock != nullptr && lock->is_berth.value;
 }
 
 bool frees_locks(const Command& command) {
@@ -218,7 +225,7 @@ size_t locks_in(const Command& command) {
 size_t grants_in(const Command& command) {
   if (const auto* batch = std::get_if<Batch>(&command)) return batch->locks.size();
   const auto* commit = std::get_if<Commit>(&command);
-  if (commit == nullptr) return std::holds_alternative<Lock>(command) ? 1 : 0;
+  if (commit == nullptr) return std::holds_alternative<Lock>(command) && !asks_for_berth(command) ? 1 : 0;
   return static_cast<size_t>(std::ranges::count_if(
       commit->locks, [](const LockStep& step) { return std::holds_alternative<Lock>(step); }));
 }

@@ -31,9 +31,14 @@ struct Lock {
   std::vector<Key> names;
   LockMode mode = LockMode::exclusive;
   std::optional<std::chrono::milliseconds> timeout;  // None waits for ever, and zero not at all.
+  // It waits as an exclusive lock does, but only for a berth (state/locks/berths.h), which has no fencing
+  // number and no count. That ends with the session's next lock call or unlock, or commit that applies.
+  Since<9, bool> is_berth;
   LARCH_FIELDS(names, mode, timeout)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(is_berth)
 };
+// An old agent, or a cluster in an old format, grants the lock itself.
+inline bool grants_berth(const Result& reply) { return reply.ok() && reply.number == 0; }
 // Whether the test holds for a lock's name, or for one of its ancestors.
 bool any_on_path_to(const Key& name, const auto& test) {
   const std::string_view path = name.bytes;
@@ -232,6 +237,7 @@ bool is_valid(const Command& command);  // Whether it passes that check.
 std::vector<Command> in_parts(Commit&& commit);
 bool needs_parts(std::span<const Update> updates);
 
+bool asks_for_berth(const Command& command);
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
 bool frees_every_lock(const Command& command);  // Also as part of a Batch or a Commit.

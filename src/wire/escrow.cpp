@@ -35,7 +35,7 @@ std::optional<size_t> steps_in(const Command& command) {
           [](const Update& /*update*/) -> Steps { return 1; },
           [](const Atomic& group) -> Steps { return group.conditions.size() + group.updates.size(); },
           [](const Commit& commit) { return steps_in(commit); },
-          [](const Lock& lock) -> Steps { return lock.names.size(); },
+          [](const Lock& lock) { return lock.is_berth.value ? Steps() : Steps(lock.names.size()); },
           [](const Unlock& /*unlock*/) -> Steps { return 1; },
           [](const UnlockAll& /*unlock*/) -> Steps { return 1; },
           [](const Batch& batch) { return batch.locks.empty() ? Steps(batch.updates.size()) : Steps(); },

@@ -267,7 +267,7 @@ struct Claimed {
   LogPoint logged;                    // The leader's last input when the turn began.
   bool is_early = false;              // It overlaps an earlier turn.
   uint64_t place = 0;                 // For Claim::place.
-  bool is_crowded = false;            // Another run has just gone to queue for one of those locks.
+  bool is_crowded = false;            // The lock table has those busy, and not just a long turn.
   LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early, place, is_crowded)
 };
 

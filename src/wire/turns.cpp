@@ -14,7 +14,8 @@ bool frees(const Unlock& unlock, const std::string& name) {
 
 const Key* name_of_turn(const Command& command) {
   const auto* lock = std::get_if<Lock>(&command);
-  if (lock == nullptr || lock->mode != LockMode::exclusive || lock->names.empty()) return nullptr;
+  if (lock == nullptr || lock->mode != LockMode::exclusive || lock->is_berth.value || lock->names.empty())
+    return nullptr;
   return lock->names.front().bytes.size() <= kMaxKeyBytes ? &lock->names.front() : nullptr;
 }
 

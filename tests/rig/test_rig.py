@@ -66,6 +66,8 @@ LEFT_TO_THE_SIMULATOR += ["fresh_is_committed", "fresh_when_deposed", "fresh_by_
 LEFT_TO_THE_SIMULATOR += ["lease_unlisted", "await_one_holder"]
 # This needs a lease to be nearly over at a change of leader.
 LEFT_TO_THE_SIMULATOR += ["keep_short_leases"]
+# Only M processes wait for berths.
+LEFT_TO_THE_SIMULATOR += ["pass_berth", "claim_out_of_berth_order", "keep_berth"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # These need a site that never returns, or an absence of 256 MiB of log or 30 seconds.

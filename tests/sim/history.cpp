@@ -139,6 +139,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
     for (const Diary& diary : diaries_) grants_.on_new_term(diary);
     if (machine_.format() >= state::kFormat8) term_began_ = proposed;
   }
+  queues_.begin_entry(/*is_in_order=*/!decoded.starts_term);
   note_inputs(decoded);
   places_.on_entry(entry.term, decoded);
   conflicts_.on_entry(entry.term, decoded);
@@ -166,6 +167,11 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
       by_id_[opened->session]->renewed = proposed;
     }
   }
+  for (const auto& [session, number] : outcome.queued) {
+    const Diary& diary = *by_id_.at(session);
+    if (grants_.is_next(diary, number) && diary.expired == Time::max())
+      queues_.on_queued(diary, std::get<Lock>(diary.logged.at(number)));
+  }
   feed_.compare(entry.index, latest());
   note_renewals(decoded, proposed);
   check_silences(decoded);
@@ -178,6 +184,7 @@ void History::check_fences_rise(const state::Outcome& outcome) {
     const Diary* diary =
         reply != nullptr && state::uses_number(*reply) && reply->result.ok() ? find(reply->session) : nullptr;
     if (diary == nullptr || !std::holds_alternative<Lock>(diary->logged.at(reply->number))) continue;
+    if (asks_for_berth(diary->logged.at(reply->number))) continue;
     if (reply->result.number <= std::exchange(highest_fence_, reply->result.number))
       timeline_.fail("the log's fencing numbers did not rise at {}", reply->result.number);
   }
@@ -277,7 +284,9 @@ void History::note_inputs(const state::Entry& entry) {
       constexpr std::array kNames{"rulings: deadlock", "rulings: excuse", "rulings: insist",
                                   "rulings: relent"};
       timeline_.tally(kNames.at(static_cast<size_t>(ruling->what)));
+      if (const Diary* diary = find(ruling->wait.session)) queues_.on_excused(*diary);
     }
+    if (std::holds_alternative<state::ReturnWaits>(input.what)) queues_.on_waits_returned();
     rights_.on_committed(input);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       note_open(*open);
@@ -353,6 +362,7 @@ std::vector<SessionId> History::note_expiries(const state::Outcome& outcome) {
   std::vector<SessionId> expired;
   for (const SessionId id : outcome.ended) {
     Diary& diary = *by_id_.at(id);
+    queues_.on_gone(diary);
     const auto closes = [&](const state::Outgoing& outgoing) {
       const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
       return reply != nullptr && reply->session == id && state::uses_number(*reply) &&
@@ -375,6 +385,8 @@ void History::on_reply(const wire::Reply& reply) {
   if (const auto sent = diary->sent.find(reply.number);
       sent != diary->sent.end() && std::holds_alternative<CommitPart>(sent->second))
     return on_part(*diary, reply, sent->second);
+  if (reply.result.status != Status::unavailable)
+    queues_.on_outcome(*diary, diary->logged.at(reply.number), reply.result, grants_.holds_of(*diary));
   if (reply.result.status == Status::denied) return on_denied(*diary, reply);
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);

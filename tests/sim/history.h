@@ -14,6 +14,7 @@
 #include "sim/watches/grant_watch.h"
 #include "sim/watches/place_watch.h"
 #include "sim/watches/program_watch.h"
+#include "sim/watches/queue_watch.h"
 #include "sim/watches/rights_watch.h"
 #include "state/machine.h"
 #include "support/memory_store.h"
@@ -88,6 +89,7 @@ class History {
 
   // Empty once the log has borne out every answer.
   std::string unproven() const { return unchecked_.empty() ? "" : unchecked_.front().complaint(); }
+  bool has_berth(const Diary& diary) const { return queues_.has_berth(diary); }
   bool grants_settled() const { return grants_.settled(); }
   state::Machine& reference() { return machine_; }
   const FeedWatch& feed() const { return feed_; }
@@ -156,6 +158,7 @@ class History {
   PlaceWatch places_;
   wire::Credentials last_sender_;
   GrantWatch grants_{timeline_};
+  QueueWatch queues_{timeline_};
   RightsWatch rights_{timeline_};
   std::vector<Stage> versions_;
   Version floor_ = 0;               // Some caller has seen this.

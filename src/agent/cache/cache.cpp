@@ -197,7 +197,7 @@ std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
   if (const auto* run = std::get_if<Commit>(&request.command);
       run != nullptr && run->updates.empty() && !run->locks.empty())
     lock = std::get_if<Lock>(&run->locks.back());
-  if (lock == nullptr || lock->names.empty()) return std::nullopt;
+  if (lock == nullptr || lock->names.empty() || lock->is_berth.value) return std::nullopt;
   return fetcher_.fetch_for_lock(request, lock->names.front());
 }
 

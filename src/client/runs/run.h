@@ -91,13 +91,11 @@ class Run {
   // with its whole timeout, since an earlier try found it taken, or it is invalid, or the run has no room.
   // `is_hopeful`: only this run's own tries count.
   [[nodiscard]] bool lock(const Lock& lock, bool is_hopeful = false);
-  // After a call that was granted and would have waited. `is_first`: the run began at it, so its timeout has
-  // been running since, and the run's claims may use that up.
-  void on_timeout(const Lock& lock, Duration timeout, bool is_first);
-  // Whether a crowd waits for a lock that was not granted. Then begin another run at that call, in place of
-  // joining the lock's queue.
-  bool is_crowded(const Lock& lock) const;
-  bool is_new_record(const Key& name) const;
+  // For such a call, until the next begin(). `brief`: an earlier try freed those names again. `crowded`: and
+  // the lock table has them busy. So wait only for a berth, and then begin another run at that call.
+  enum class Use : uint8_t { kept, brief, crowded };
+  Use use_of(const Lock& lock) const;
+  void on_berth(const Key& name);  // After that begin(). Others have theirs too, so it claims first.
   // Or, for such a call that doesn't wait, when all that the try has yet to apply is an open transaction's.
   // Execute this, which takes nothing, and pass on its result. With `busy`, the call has failed in the run.
   enum class Look : uint8_t { granted, busy, unclear };

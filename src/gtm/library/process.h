@@ -97,7 +97,7 @@ class Process {
   // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
   // $ZTIMEOUT end it as `cancelled`, and so does a need to yield in an outage. A grant that comes after that
   // is given back. A timeout waits for the cluster's word.
-  Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
+  Result lock(Lock request, const LockWait& wait);
   // For a handler that runs in that wait, and is about to block. Nobody is kept waiting for a process that
   // can't use its grant, so the call is taken back, and made again after the handler.
   bool is_asking_for_lock() const { return asking_.has_value(); }
@@ -109,6 +109,7 @@ class Process {
   void pass_on_warning();
   // Unlocks, and in an outage returns before that is done. It fails only once the session has ended.
   void give_back(const std::vector<Key>& names);
+  void give_back_berth(Key name) { abandon(session_->give_back({{std::move(name)}})); }  // It never waits.
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
   std::optional<Result> await_turn(Ticket& claim, const Condition& gives_up);

@@ -86,19 +86,20 @@ Process::Condition Process::breaks_off(const LockWait& wait) {
   return ends_lock([this, &wait] { return wait.must_yield() || must_stop_waiting(); });
 }
 
-Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
-  before_awaited_call();
+Result Process::lock(Lock request, const LockWait& wait) {
+  if (!request.is_berth.value) before_awaited_call();
   const auto must_end = [&] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
   const Condition gives_up = breaks_off(wait);
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
     if (!settle(gives_up)) return interrupted();
     const bool is_last = wait.has_timed_out();
     bool over = must_end();
-    Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
+    request.timeout = over ? Timeout(0ms) : time_left(wait);
+    Command command = request;
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     note_routine();
     const Instant sent = before_request();
-    asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
+    asking_.emplace(LockCall{session().start(std::move(command)), {request.names, request.mode}});
     const auto is_done = [&] {
       if (!asking_) return true;
       if (!over && (over = must_end())) session_->cancel_lock();

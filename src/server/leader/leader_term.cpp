@@ -41,6 +41,7 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
 void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
   const auto on_request = [&](wire::Request& request, std::optional<ReceiptWish> wish) {
     if (std::holds_alternative<Lock>(request.command)) reads_.mend_holes(now, attachment);
+    berth_order_.on_request(request.session.id);
     intake_.on_request(now, attachment, std::move(request), wish);
   };
   std::visit(Overloaded{
@@ -113,11 +114,15 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
     }
     for (const Forecast& forecast : claim.forecasts)
       leases_.recall_ahead(now, attachment, Span::node(forecast.key));
-    return claims_.submit(attachment, std::move(reads));
+    return berth_order_.on_claim({attachment, std::move(reads)});
   }
   if (!claims_.empty() && parts_.sessions.admits(reads.session)) claims_.on_read(now, reads.session.id);
   if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({attachment, std::move(reads)});
   reads_.submit(attachment, std::move(reads));
+}
+
+void LeaderTerm::submit_claim(Claims::Turn&& claim) {
+  if (attachments_.attached(claim.attachment)) claims_.submit(claim.attachment, std::move(claim.reads));
 }
 
 void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_ranges) {
@@ -164,6 +169,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   // Before the replies, among which the same call's may be.
   for (const auto& [session, lock] : outcome.queued) claims_.on_lock_queued(now, session, lock);
+  for (const auto& [session, name] : outcome.berths) berth_order_.on_granted(now, session, name);
   // Replies before the rest of the outcome, which describes the state after them.
   for (state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
   escrow_.on_applied(outcome);
@@ -172,6 +178,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   for (const SessionId session : outcome.ended) {
     lock_prefetch_.on_ended(session);
     claims_.end(session);
+    old_crowds_.on_ended(session);
     uncommitted_.on_ended(session);
   }
   uncommitted_.forget_applied();
@@ -290,8 +297,10 @@ Instant LeaderTerm::poll(Instant now) {
   for (const state::Waiter& waiter : early_grants_.take_waiters_to_wake()) {
     if (parts_.options.packet_budget == 0) attachments_.send(waiter.attachment, wire::Soon{waiter.route});
   }
-  for (Claims::Turn& turn : claims_.grant(now)) reads_.on_turn(std::move(turn));
-  wake = std::min(wake, claims_.next_due(now));
+  wake = std::min(wake, berth_order_.poll(now));
+  for (Claims::Turn& turn : claims_.grant(now))
+    old_crowds_.on_turn(now, proposer_.last_applied(), std::move(turn));
+  wake = std::min({wake, old_crowds_.poll(now), claims_.next_due(now)});
   grant_fills_.poll(now);
   reads_.poll(now, applied_);
   // Then the entry that holds them.

@@ -12,9 +12,11 @@
 #include "server/leader/leadership_transfer.h"
 #include "server/leader/merge_driver.h"
 #include "server/leader/request_intake.h"
+#include "server/locks/berth_order.h"
 #include "server/locks/grant_fills.h"
 #include "server/reads/read_service.h"
 #include "server/relay/agent_router.h"
+#include "server/upgrades/old_crowds.h"
 
 namespace larch::server {
 
@@ -102,6 +104,7 @@ class LeaderTerm {
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads);
+  void submit_claim(Claims::Turn&& claim);
   void send_outcome(Instant now, state::Outgoing& outgoing);
 
   const Parts parts_;
@@ -130,6 +133,9 @@ class LeaderTerm {
       [this](const Span& span, bool is_busy) { is_busy ? history_.reserve(span) : history_.unreserve(span); },
       parts_.options,
       parts_.counters};
+  BerthOrder berth_order_{std::bind_front(&LeaderTerm::submit_claim, this)};
+  OldCrowds old_crowds_{lock_history_, [this](Claims::Turn&& turn) { reads_.on_turn(std::move(turn)); },
+                        std::bind_front(&LeaderTerm::submit_claim, this)};
   ReadChecks read_checks_{proposer_, parts_.writes};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};

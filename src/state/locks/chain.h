@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 namespace larch::state {
 
 template <class T>
@@ -38,6 +40,15 @@ class Chain {
       ((first_->*kLink).previous->*kLink).next = &item;
     }
     (first_->*kLink).previous = &item;
+  }
+  // Before the first for which `is_later` holds. That takes no search if it holds for none.
+  void insert(T& item, const auto& is_later) {
+    if (first_ == nullptr || !is_later(*(first_->*kLink).previous)) return push_back(item);
+    T* next = first_;
+    while (!is_later(*next)) next = (next->*kLink).next;
+    T* const previous = std::exchange((next->*kLink).previous, &item);
+    item.*kLink = {previous, next};
+    (next == first_ ? first_ : (previous->*kLink).next) = &item;
   }
   void erase(T& item) {
     const auto [previous, next] = item.*kLink;

@@ -5,8 +5,8 @@ namespace {
 
 template <class RowKey, class Value>
 void read_table(const Rows& rows, Table table, std::vector<std::pair<RowKey, Value>>& all) {
-  rows.for_each<RowKey, Value>(table,
-                               [&](RowKey key, Value value) { all.emplace_back(std::move(key), value); });
+  rows.for_each<RowKey, Value>(
+      table, [&](RowKey key, Value value) { all.emplace_back(std::move(key), std::move(value)); });
 }
 
 }  // namespace
@@ -17,6 +17,7 @@ LockRows LockRows::read(const Rows& rows) {
   read_table(rows, Table::holds, all.holds);
   read_table(rows, Table::ended_holders, all.endings);
   read_table(rows, Table::marks, all.marks);
+  read_table(rows, Table::berths, all.berths);
   rows.for_each<SessionId, WaitRow>(
       Table::waits, [&](SessionId /*session*/, WaitRow wait) { all.waits.push_back(std::move(wait)); });
   return all;

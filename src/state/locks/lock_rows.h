@@ -69,8 +69,17 @@ struct WaitRow {
   std::optional<Ticket> insists_after;  // It holds up waits with later tickets.
   bool is_doubted = false;  // An earlier leader may have told it that it has the lock, so it can't time out.
   bool only_reserves = false;  // Of those later waits, it lets the ones for its names' descendants pass.
+  Since<9, bool> is_for_berth;
   LARCH_FIELDS(id, names, mode, since, deadline, position, ticket, is_excused, insists_after, is_doubted,
                only_reserves)
+  LARCH_ADDED_FIELDS(is_for_berth)
+};
+
+struct BerthRow {
+  std::vector<Key> names;  // As its wait had them,
+  Ticket ticket;           // and its place.
+  ClusterTime since{};
+  LARCH_OPEN_FIELDS(names, ticket, since)
 };
 
 // It speaks for its name's subtree, but for the parts that have later marks.
@@ -91,6 +100,7 @@ struct LockRows {
   std::vector<WaitRow> waits;
   std::vector<std::pair<NameInMode, Mark>> marks;
   Sequence last_sequence;
+  std::vector<std::pair<SessionId, BerthRow>> berths;
 };
 
 }  // namespace larch::state

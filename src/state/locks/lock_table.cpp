@@ -59,7 +59,8 @@ LockTable::LockTable(const Options& options, Ledger& ledger, Shares& shares, Loc
       counters_(rows.counters),
       saved_counters_(rows.counters),
       waits_(ledger, shares, tree_),
-      holds_(options, ledger, shares, tree_, waits_, rows) {
+      holds_(options, ledger, shares, tree_, waits_, rows),
+      berths_(ledger, shares, tree_, waits_, rows) {
   waits_.load(std::move(rows.waits), [this](SessionId session) { return holds_.of(session); });
   begin_entry({});
 }
@@ -68,9 +69,16 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   std::ranges::sort(request.names);
   touched_.push_back(session);
   LARCH_CHECK(waits_.find(session) == nullptr);  // Its holds must not change while it waits.
+  Asker asker{.mode = request.mode, .holder = holds_.of(session), .is_brief = request.is_berth.value};
+  const Berth* berth = berths_.of(session);
+  const bool has_place = berth != nullptr && berth->names == request.names;
+  if (has_place) asker.ticket = berth->ticket;
+  berths_.end(session);
   if (auto refusal = exceeded_limit(session, request, limits)) return refusal;
-  Holder* holder = holds_.of(session);
-  const std::optional<uint32_t> position = waits_.first_held_up({request.mode, holder}, request.names);
+  const std::optional<uint32_t> position = waits_.first_held_up(asker, request.names);
+  if (!position && request.is_berth.value)
+    return grant_berth(session,
+                       {std::move(request.names), has_place ? asker.ticket : ++counters_.last_ticket, now});
   if (!position) return grant(session, request.mode, request.names, now, limits == Limits::usual);
   if (request.timeout == 0ms) return timed_out();
   if (const size_t more = Waits::names_beyond_short_list(request.names.size());
@@ -79,10 +87,12 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
     return over_limit("too many calls with over {} names are waiting", Waits::kShortList);
   }
 
-  const Ticket ticket = ++counters_.last_ticket;
-  WaitRow wait{{session, ticket}, std::move(request.names), request.mode, now, {}, *position, ticket};
+  const Ticket arrival = ++counters_.last_ticket;
+  WaitRow wait{{session, arrival}, std::move(request.names), request.mode, now, {}, *position};
+  wait.ticket = has_place ? asker.ticket : arrival;
+  wait.is_for_berth = request.is_berth;
   if (request.timeout && *request.timeout < kLongestTimeout) wait.deadline = now + *request.timeout;
-  waits_.add(std::move(wait), holder);
+  waits_.add(std::move(wait), asker.holder);
   touch_holder_of(*waits_.find(session));
   return std::nullopt;
 }
@@ -109,9 +119,17 @@ std::optional<Grant> LockTable::next_grant(ClusterTime now) {
 }
 
 Grant LockTable::grant(Wait& wait, ClusterTime now) {
-  Grant granted{wait.id.session, grant(wait.id.session, wait.mode, wait.names, now, true)};
-  drop_wait(granted.session);
+  const SessionId session = wait.id.session;
+  Grant granted{session, wait.is_for_berth.value ? grant_berth(session, {wait.names, wait.ticket, wait.since})
+                                                 : grant(session, wait.mode, wait.names, now, true)};
+  drop_wait(session);
   return granted;
+}
+
+Result LockTable::grant_berth(SessionId session, BerthRow berth) {
+  new_berths_.emplace_back(session, berth.names.front());
+  berths_.add(session, std::move(berth));
+  return {};
 }
 
 Result LockTable::grant(SessionId session, LockMode mode, const std::vector<Key>& names, ClusterTime now,
@@ -131,6 +149,7 @@ Result LockTable::grant(SessionId session, LockMode mode, const std::vector<Key>
 
 void LockTable::unlock(SessionId session, const Unlock& request) {
   touched_.push_back(session);
+  berths_.end(session);
   for (const Key& name : request.names) {
     Stake* hold = holds_.find(session, request.mode, name.bytes);
     if (hold == nullptr) continue;
@@ -146,6 +165,7 @@ void LockTable::hand_over(const Stake& hold) {
 
 void LockTable::unlock_all(SessionId session, Freeing why) {
   touched_.push_back(session);
+  berths_.end(session);
   if (const Wait* wait = waits_.find(session)) {
     if (wait->is_doubted && why == Freeing::expired) {
       // It may have had the lock after the session that the log still takes for the holder.
@@ -229,6 +249,8 @@ Wait* LockTable::heir_to(const Stake& hold) const {
   const Spot* first = hold.node->queue->standing[exclusive_here].front();
   if (first == nullptr || first->wait->is_list() || first->wait->holder == hold.holder) return nullptr;
   Wait& wait = *first->wait;
+  // The owner of an earlier berth may come back to its place.
+  if (wait.is_for_berth.value || Place{hold.node}.has_berth_before(wait.ticket)) return nullptr;
   const auto comes_between = [&](LockNode& at, Kind kind) {
     const Stake* live = at.first_live(kind);
     const Spot* waiting = planted(Bug::pass_heir) ? nullptr : at.queue->standing[kind].front();
@@ -243,16 +265,21 @@ bool LockTable::is_contended(SessionId session, const Lock& request) const {
   const Holder* holder = holds_.of(session);
   return std::ranges::any_of(request.names, [&](const Key& name) {
     const Place place = tree_.find(name.bytes);
-    return (place.is_exact && place.node->queue) ||
+    return (place.is_exact && place.node->queue) || place.has_berth_before(Asker().ticket) ||
            place.any_against(request.mode, [&](LockNode& at, Kind kind) {
              return (at.queue && !at.queue->wanted.empty()) || at.first_live(kind, holder) != nullptr;
            });
   });
 }
 
-bool LockTable::is_sure(SessionId session, const Lock& request) const {
+LockLoad LockTable::load() const {
   LockLoad load = holds_.load();
   load += waits_.load();
+  return load += berths_.load();
+}
+
+bool LockTable::is_sure(SessionId session, const Lock& request) const {
+  const LockLoad load = this->load();
   const bool half_full = load.names > options_.max_locks / 2 ||
                          load.bytes > options_.max_lock_name_bytes / 2 ||
                          load.nodes > options_.max_lock_nodes / 2;
@@ -270,12 +297,20 @@ const Key* LockTable::first_uncovered(SessionId session, const std::vector<Key>&
   return nullptr;
 }
 
-bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock,
-                          bool leaves_warnings) const {
-  const Asker asker{.mode = request.mode, .holder = holds_.of(session), .counts_on_own_locks = !after_unlock};
+bool LockTable::can_grant(SessionId session, const Lock& request, Step step) const {
+  const Berth* berth = berths_.of(session);
+  // It has had its wait, so only holders are in its way.
+  const bool has_berth = berth != nullptr && std::ranges::all_of(request.names, [&](const Key& name) {
+                           return std::ranges::binary_search(berth->names, name);
+                         });
+  const Asker asker{.mode = request.mode,
+                    .holder = holds_.of(session),
+                    .is_excused = has_berth,
+                    .is_brief = step.is_brief || has_berth,
+                    .counts_on_own_locks = !step.after_unlock};
   return !waits_.first_held_up(asker, request.names) &&
          !exceeded_limit(session, sorted(request), Limits::usual) &&
-         (leaves_warnings || !warns(request) || planted(Bug::swallow_warning));
+         (step.leaves_warnings || !warns(request) || planted(Bug::swallow_warning));
 }
 
 bool LockTable::would_wait(SessionId session, const Lock& request) const {
@@ -359,8 +394,7 @@ LockCounts LockTable::counts() const {
   LockCounts counts{holds_.load().names, holds_.ended_count(), waits_.size()};
   if (counts.holds > 0 && !holds_.by_age().empty()) counts.oldest_hold = holds_.by_age().front()->since;
   if (const Wait* first = waits_.first_to_time_out()) counts.next_deadline = first->deadline;
-  LockLoad load = holds_.load();
-  load += waits_.load();
+  const LockLoad load = this->load();
   counts.percent_full =
       std::max({100 * load.names / options_.max_locks, 100 * load.bytes / options_.max_lock_name_bytes,
                 100 * load.nodes / options_.max_lock_nodes});
@@ -376,6 +410,7 @@ size_t LockTable::hold_count_of(SessionId session) const {
 void LockTable::check_invariants() const {
   holds_.check_invariants();
   waits_.check_invariants();
+  for (const Wait& wait : waits_.by_arrival()) LARCH_CHECK(!has_berth(wait.id.session));
   check_nodes_below(tree_.root());
 }
 

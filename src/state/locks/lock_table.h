@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "state/locks/berths.h"
 #include "state/locks/holds.h"
 #include "state/locks/lock_tree.h"
 #include "state/locks/locks.h"
@@ -38,16 +39,21 @@ class LockTable final : public Locks {
   LockCounts counts() const override;
   size_t hold_count_of(SessionId session) const override;
   bool is_waiting(SessionId session) const override { return waits_.find(session) != nullptr; }
+  bool has_berth(SessionId session) const override { return berths_.of(session) != nullptr; }
   void check_invariants() const override;
   LockTable* table() override { return this; }
 
-  // For a request that locks at its instant. Ask for each of its locks before any step of it is taken, and
-  // say whether one of its unlocks comes earlier. True: it can be granted now, in turn and with no warning
-  // that it is to hear.
-  bool can_grant(SessionId session, const Lock& request, bool after_unlock,
-                 bool leaves_warnings = false) const;
+  // For a request that locks at its instant. Ask for each of its locks before any step of it is taken. True:
+  // it can be granted now, in turn and with no warning that it is to hear.
+  struct Step {
+    bool after_unlock = false;  // One of its own.
+    bool is_brief = false;
+    bool leaves_warnings = false;
+  };
+  bool can_grant(SessionId session, const Lock& request, Step step) const;
   bool would_wait(SessionId session, const Lock& request) const;  // As a call of its own.
   Fence take(SessionId session, Lock request, ClusterTime now);
+  void end_berth(SessionId session) { berths_.end(session); }
   // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.
   bool is_sure(SessionId session, const Lock& request) const;
@@ -60,6 +66,8 @@ class LockTable final : public Locks {
   Wait* heir_to(const Stake& hold) const;
   // The sessions whose locks' heirs may have changed since the last call.
   std::vector<SessionId> take_touched();
+  // The berths that were granted since the last call, in order, each with its first name.
+  std::vector<std::pair<SessionId, Key>> take_new_berths() { return std::exchange(new_berths_, {}); }
   const LockTree& tree() const { return tree_; }
   const Holds& holds() const { return holds_; }
   Waits& waits() { return waits_; }
@@ -70,6 +78,8 @@ class LockTable final : public Locks {
   Result grant(SessionId session, LockMode mode, const std::vector<Key>& names, ClusterTime now,
                bool is_told);
   Grant grant(Wait& wait, ClusterTime now);
+  Result grant_berth(SessionId session, BerthRow berth);
+  LockLoad load() const;
   void hand_over(const Stake& hold);  // Which is about to end.
   void touch_holder_of(const Wait& wait);
 
@@ -81,11 +91,13 @@ class LockTable final : public Locks {
   LockTree tree_;
   Waits waits_;
   Holds holds_;
+  Berths berths_;
   size_t freeing_left_ = 0;  // The work that this entry may still do.
   size_t work_left_for_waits_ = 0;
   size_t work_left_for_lists_ = 0;
   std::vector<WaitId> heirs_due_;
   std::vector<SessionId> touched_;
+  std::vector<std::pair<SessionId, Key>> new_berths_;
 };
 
 }  // namespace larch::state

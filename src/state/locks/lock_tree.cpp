@@ -92,6 +92,13 @@ bool Place::is_barred_by(Holder* holder, LockMode mode) const {
          any_against(mode, [&](const LockNode& at, Kind kind) { return holder->stake(at, kind) != nullptr; });
 }
 
+bool Place::has_berth_before(Ticket ticket) const {
+  for (const LockNode* at = node; !at->is_root(); at = at->parent) {
+    if (at->queue && at->queue->has_berth_before(ticket, is_exact && at == node)) return true;
+  }
+  return false;
+}
+
 std::string_view take_part(std::string_view& name) {
   const std::string_view part = name.substr(0, std::min(name.find('\0'), name.size() - 1) + 1);
   name.remove_prefix(part.size());
@@ -121,6 +128,23 @@ LockNode& LockTree::make(std::string_view name) {
     node = &child->second;
   }
   return *node;
+}
+
+LockNode& LockTree::want(std::string_view name) {
+  LockNode& node = make(name);
+  for (LockNode* at = &node; !at->is_root(); at = at->parent) {
+    if (!at->queue) at->queue = std::make_unique<LockQueue>();
+    ++at->queue->wanted_here_or_below;
+  }
+  return node;
+}
+
+void LockTree::stop_wanting(LockNode& node) {
+  for (LockNode* at = &node; !at->is_root(); at = at->parent) {
+    LARCH_CHECK(at->queue && at->queue->wanted_here_or_below > 0);
+    if (--at->queue->wanted_here_or_below == 0) at->queue.reset();
+  }
+  prune(node);
 }
 
 void LockTree::prune(LockNode& node) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
@@ -104,6 +105,7 @@ struct Group {
   LockMode mode = LockMode::exclusive;
   How how = How::passing_through;
   bool of_lists = false;
+  bool yields_to_berths = false;
   auto operator<=>(const Group&) const = default;
 };
 
@@ -122,10 +124,23 @@ struct Wait : WaitRow {
   std::optional<Patience> patience;  // The Referee's, and not replicated.
 };
 
-// Of a node that is awaited, or has a descendant that is.
+struct Berth : BerthRow {
+  SessionId session;
+};
+
+// Of a node that a wait or a berth has, or has a descendant of.
 struct LockQueue {
-  Spots wanted;  // Every wait that has this name, wherever it stands.
+  // Of those that conflict with a lock on the node itself, or else on a descendant.
+  bool has_berth_before(Ticket ticket, bool is_its_node) const {
+    return (!berths_here.empty() && berths_here.begin()->first < ticket) ||
+           (is_its_node && !berths_below.empty() && *berths_below.begin() < ticket);
+  }
+
+  Spots wanted;                  // Every wait that has this name, wherever it stands.
+  size_t wanted_for_berths = 0;  // Of those.
   size_t wanted_here_or_below = 0;
+  absl::btree_map<Ticket, const Berth*> berths_here;
+  absl::btree_set<Ticket> berths_below;
   std::array<Spots, kKinds.size()> standing;  // By ticket.
   absl::btree_map<std::pair<Group, Ticket>, Wait*> parked;
   // For the Referee: when a wait for this name, or for a descendant, last gave up insisting.
@@ -175,12 +190,16 @@ struct Place {
   }
   // Whether the holder, if there is one, has a lock that conflicts with one here.
   bool is_barred_by(Holder* holder, LockMode mode) const;
+  bool has_berth_before(Ticket ticket) const;  // One that overlaps it.
 };
 
 class LockTree {
  public:
   Place find(std::string_view name) const;
   LockNode& make(std::string_view name);
+  // The same, with queues from there to the root. They last until as many calls of stop_wanting().
+  LockNode& want(std::string_view name);
+  static void stop_wanting(LockNode& node);
   // Removes the node and its ancestors, as far as nothing uses them.
   static void prune(LockNode& node);
   LockNode& root() const { return *root_; }

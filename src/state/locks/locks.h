@@ -68,6 +68,7 @@ class Locks {
   virtual LockCounts counts() const = 0;
   virtual size_t hold_count_of(SessionId session) const = 0;
   virtual bool is_waiting(SessionId session) const = 0;
+  virtual bool has_berth(SessionId /*session*/) const { return false; }
   virtual void check_invariants() const = 0;
 
   // Only the old rules have these.

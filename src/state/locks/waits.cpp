@@ -1,16 +1,18 @@
 // A call is held up at a name by:
 // - another session's conflicting lock;
 // - an earlier conflicting wait for that name or a descendant, unless the caller holds an overlapping lock;
+// - an earlier berth on an overlapping name, with the same exception, unless it too wants only a berth;
 // - a conflicting wait that insists on an overlapping name, or reserves that name or a descendant, unless
 //   that waits for the caller's own locks.
 // So later calls pass a wait for an ancestor, and a list at its other names. To end that, a short list
 // reserves its names once it has lost a turn, and any wait insists after a second, when its Patience
-// says. In a ring that only the last two rules close, nobody fails: one wait is excused from them.
+// says. In a ring that only waits' order closes, nobody fails: one wait is excused from them.
 #include "state/locks/waits.h"
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "state/locks/lock_names.h"
 
 namespace larch::state {
@@ -30,6 +32,15 @@ bool overlaps_any(const std::vector<Key>& sorted, std::string_view name) {
     if (std::ranges::binary_search(sorted, name.substr(0, end + 1), {}, bytes)) return true;
   }
   return any_at_or_below(sorted, name);
+}
+
+bool holds_near(const Asker& asker, Place place) {
+  return asker.counts_on_own_locks && place.is_barred_by(asker.holder, LockMode::exclusive);
+}
+
+// An excuse doesn't count, since it is given as soon as the berths ahead have left the queue.
+bool yields_to_berths(const Asker& asker, Place place) {
+  return !asker.is_brief && !holds_near(asker, place) && !planted(Bug::pass_berth);
 }
 
 // Whichever is shorter is walked: its names, or the holder's locks.
@@ -86,11 +97,8 @@ Wait& Waits::insert(WaitRow row, Holder* holder) {
   if (holder != nullptr) holder->wait = &wait;
   wait.wanted.reserve(wait.names.size());
   for (const Key& name : wait.names) {
-    LockNode& node = tree_.make(name.bytes);
-    for (LockNode* at = &node; !at->is_root(); at = at->parent) {
-      if (!at->queue) at->queue = std::make_unique<LockQueue>();
-      ++at->queue->wanted_here_or_below;
-    }
+    LockNode& node = tree_.want(name.bytes);
+    if (wait.is_for_berth.value) ++node.queue->wanted_for_berths;
     node.queue->wanted.push_back(wait.wanted.emplace_back(Spot{&wait, &node}));
     load_.add(wait.id.session, LockLoad::of(name.bytes));
   }
@@ -110,11 +118,8 @@ void Waits::remove(Wait& wait) {
   for (const Key& name : wait.names) load_.remove(wait.id.session, LockLoad::of(name.bytes));
   for (Spot& spot : wait.wanted) {
     spot.node->queue->wanted.erase(spot);
-    for (LockNode* at = spot.node; !at->is_root(); at = at->parent) {
-      LARCH_CHECK(at->queue && at->queue->wanted_here_or_below > 0);
-      if (--at->queue->wanted_here_or_below == 0) at->queue.reset();
-    }
-    LockTree::prune(*spot.node);
+    if (wait.is_for_berth.value) --spot.node->queue->wanted_for_berths;
+    LockTree::stop_wanting(*spot.node);
   }
   if (wait.holder != nullptr) wait.holder->wait = nullptr;
   const SessionId session = wait.id.session;
@@ -197,11 +202,13 @@ void Waits::stop_timing(const Wait& wait) {
   }
 }
 
-// Its ticket is the latest, so the lists stay in order.
+// Its ticket is the latest, unless that was its berth's.
 void Waits::stand(Wait& wait) {
   LARCH_CHECK(wait.standing.empty() && wait.parked_at == nullptr);
   for (LockNode* at = &wait.node(); !at->is_root(); at = at->parent) wait.standing.push_back({&wait, at});
-  for (Spot& spot : wait.standing) spot.node->queue->standing[kind_at(wait, *spot.node)].push_back(spot);
+  const auto is_later = [&](const Spot& other) { return other.wait->ticket > wait.ticket; };
+  for (Spot& spot : wait.standing)
+    spot.node->queue->standing[kind_at(wait, *spot.node)].insert(spot, is_later);
   if (wait.holder != nullptr) suspects_.push_back(wait);
   wake(wait);
 }
@@ -239,14 +246,14 @@ std::optional<uint32_t> Waits::first_held_up(const Asker& asker, std::span<const
   const auto found = std::ranges::find_if(names.first(first), [&](const Key& name) {
     const Place place = tree_.find(name.bytes);
     return place.any_against(asker.mode, is_held) ||
-           (has_wait_ahead(asker, place) && takes_turns(asker, place));
+           (has_wait_ahead(asker, place) && takes_turns(asker, place)) ||
+           (place.has_berth_before(asker.ticket) && yields_to_berths(asker, place));
   });
   return found == names.end() ? std::nullopt : std::optional(static_cast<uint32_t>(found - names.begin()));
 }
 
 bool Waits::takes_turns(const Asker& asker, Place place) {
-  return !asker.is_excused &&
-         !(asker.counts_on_own_locks && place.is_barred_by(asker.holder, LockMode::exclusive));
+  return !asker.is_excused && !holds_near(asker, place);
 }
 
 bool Waits::has_wait_ahead(const Asker& asker, Place place) {
@@ -299,14 +306,17 @@ bool Waits::park_at(Wait& wait, LockNode& node) {
   }
   const Asker asker = Asker::of(wait);
   const bool is_in_turn = is_its_node && takes_turns(asker, {&node});
-  if (obstacle == nullptr && !(is_in_turn && has_wait_ahead(asker, {&node}))) return false;
+  const bool yields = yields_to_berths(asker, {&wait.node()});
+  if (obstacle == nullptr && !(is_in_turn && has_wait_ahead(asker, {&node})) &&
+      !(yields && node.queue->has_berth_before(wait.ticket, is_its_node)))
+    return false;
   if (obstacle != nullptr) obstacle->holder->obstacles.insert(obstacle);
   if (wait.parked_at == &node) return true;
   unpark(wait);
   using How = Group::How;
   const How how = is_in_turn ? How::in_turn : is_its_node ? How::out_of_turn : How::passing_through;
   wait.parked_at = &node;
-  wait.group = {wait.mode, how, wait.is_list()};
+  wait.group = {wait.mode, how, wait.is_list(), yields};
   LARCH_CHECK(!node.queue->parked.contains({wait.group, wait.ticket}));  // That wait would never be woken.
   node.queue->parked[{wait.group, wait.ticket}] = &wait;
   return true;

@@ -13,12 +13,15 @@ namespace larch::state {
 
 // Who asks for a lock: a wait, or a new call, which is behind them all.
 struct Asker {
-  static Asker of(const Wait& wait) { return {wait.mode, wait.holder, wait.ticket, wait.is_excused}; }
+  static Asker of(const Wait& wait) {
+    return {wait.mode, wait.holder, wait.ticket, wait.is_excused, wait.is_for_berth.value};
+  }
 
   LockMode mode = LockMode::exclusive;
   Holder* holder = nullptr;  // Its session's locks, if it has any.
   Ticket ticket{UINT64_MAX};
   bool is_excused = false;
+  bool is_brief = false;  // It wants a berth, or its commit only tests the lock. So it passes berths.
   bool counts_on_own_locks = true;  // To pass waits.
 };
 

@@ -44,13 +44,13 @@ bool is_proven(Tables& tables, const Proof& proof, const Advice& advice) {
   return proof.holds(tree);
 }
 
-// The first that `is_free(lock, after_unlock)` refuses.
+// The first that `is_free(lock, step)` refuses.
 const Lock* first_blocked(const std::vector<LockStep>& steps, const auto& is_free) {
   bool after_unlock = false;
   for (const LockStep& step : steps) {
     const auto* brief = std::get_if<BriefLock>(&step);
     const Lock* lock = brief != nullptr ? &brief->lock : std::get_if<Lock>(&step);
-    if (lock != nullptr && !is_free(*lock, after_unlock)) return lock;
+    if (lock != nullptr && !is_free(*lock, LockTable::Step{after_unlock, brief != nullptr})) return lock;
     after_unlock |= lock == nullptr && !planted(Bug::relock_past_waiter);
   }
   return nullptr;
@@ -58,6 +58,7 @@ const Lock* first_blocked(const std::vector<LockStep>& steps, const auto& is_fre
 
 // Returns the first fencing number, which is above every earlier holder's and below every later one's.
 Fence take_steps(Tables& tables, SessionId session, std::vector<LockStep>&& steps) {
+  tables.locks->table()->end_berth(session);
   Fence first;
   for (LockStep& step : steps) {
     std::visit(
@@ -126,7 +127,7 @@ Atomic group_of(Commit&& commit) {
 }
 
 bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commit) {
-  return first_blocked(commit.locks, [&](const Lock& lock, bool /*after_unlock*/) {
+  return first_blocked(commit.locks, [&](const Lock& lock, LockTable::Step /*step*/) {
            return tables.locks->table()->is_sure(session, lock);
          }) == nullptr;
 }
@@ -139,8 +140,9 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (!commit.clock.is_trivial()) return conflict(kFreed, {}, kLockWasFreed);
   if (const Key* name = tables.locks->table()->first_uncovered(session, commit.covered_locks.value))
     return denial({Refusal::Cause::may_not_lock, *name});
-  const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
-    return tables.locks->table()->can_grant(session, lock, after_unlock, commit.leaves_warnings.value);
+  const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, LockTable::Step step) {
+    step.leaves_warnings = commit.leaves_warnings.value;
+    return tables.locks->table()->can_grant(session, lock, step);
   });
   if (blocked != nullptr && planted(Bug::commit_past_holder)) {
     commit.locks.clear();

@@ -22,7 +22,7 @@ def test_a_transaction_that_only_tries_a_busy_lock_keeps_its_header_for_no_round
     assert outcomes(gtm)["awaited"] < 20, outcomes(gtm)
 
 
-def test_a_crowd_times_out_in_the_claims_though_its_timeout_is_read_from_a_node(make_directory):
+def test_a_crowd_keeps_its_runs_through_timeouts_that_are_read_from_a_node(make_directory):
     gtm, holder = with_runs(make_directory), make_directory(agent=1).mumps()
     holder.run("set ^WAIT=1,^FILE(0)=0 lock +^FILE(0)")
     crowd = [gtm.mumps() for _ in range(24)]
@@ -49,6 +49,40 @@ def test_no_timeout_in_a_crowd_ends_early_though_an_interrupt_has_used_part_of_i
     time.sleep(0.2)
     first.process.send_signal(signal.SIGUSR1)
     assert min(int(m.result()) for m in [first, *crowd]) >= 7_000_000
+
+
+ADD = "set ^FILE(0)=^FILE(0)_$job_\";\" lock -^FILE(0)"
+
+
+def await_listed(cluster, count):
+    deadline = time.monotonic() + 60
+    while len(cluster.listing("locks", "^FILE(0)")) != count:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_a_crowd_is_listed_and_goes_before_a_later_call(cluster, make_directory):
+    gtm, other = with_runs(make_directory), make_directory("--no-runs", agent=1)
+    holder, later = other.mumps(), other.mumps()
+    holder.run('set ^FILE(0)="" lock +^FILE(0)')
+    crowd = [gtm.mumps() for _ in range(12)]
+    for m in crowd:
+        m.start(f"lock +^FILE(0) {ADD}")
+    await_listed(cluster, 1 + len(crowd))
+    later.start('lock +^FILE(0) write $length(^FILE(0),";")-1')
+    await_listed(cluster, 2 + len(crowd))
+    assert holder.run("lock") + later.result() == str(len(crowd))
+
+
+def test_a_timer_ends_every_wait_in_a_crowd(make_directory):
+    gtm, holder = with_runs(make_directory), make_directory(agent=1).mumps()
+    holder.run('set ^FILE(0)="" lock +^FILE(0)')
+    crowd = [gtm.mumps() for _ in range(24)]
+    for m in crowd:
+        m.start(f"set $ztimeout=2 lock +^FILE(0) {ADD}")
+    for m in crowd:
+        assert "ZTIMEOUT" in m.result()
+    assert holder.run("lock  lock +^FILE(0) write ^FILE(0)") == ""
 
 
 def test_a_run_that_has_found_a_name_busy_gets_it_once_it_is_free(gtm):

@@ -194,7 +194,7 @@ void Caller::on_accepted(const Command& command) {
 
 void Caller::on_lock_answered(const GrantWatch::Start& start, const Lock& lock, const Result& result) {
   const bool was_sent = std::exchange(locks_answered_, diary_.locks_sent) != diary_.locks_sent;
-  if (!result.ok()) return;
+  if (!result.ok() || (lock.is_berth.value && grants_berth(result))) return;
   was_sent ? history_.on_granted(diary_, start, lock, result)
            : history_.on_covered(diary_, start, lock, result);
 }

@@ -11,6 +11,9 @@ namespace {
 
 void count_wait_for(const Command& command) {
   sim::Mumps::Counts& counts = engine().counts;
+  if (std::holds_alternative<Lock>(command))
+    engine().lock_asked = std::min(engine().lock_asked, engine().host.now());
+  if (asks_for_berth(command)) return void(++counts.berths);
   const bool ends_run = frees_locks(command) && engine().runs->is_open();
   ++(ends_run || std::holds_alternative<Commit>(command) ? counts.commits : counts.awaited);
 }

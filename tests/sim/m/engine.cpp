@@ -149,6 +149,7 @@ void SimulatedEngine::raise(Status status) {
   timeline.tally(fmt::format("errors that M trapped: {}", name_of(status)));
   if (memory.variables.event == SIGINT) memory.variables.event = 0;
   memory.command.is_running = false;
+  runs->on_jump();
   if (status == Status::expired || status == Status::outcome_unknown) record(Ending{});
   if (memory.variables.level > 0) {
     *has_trapped = is_in_handler = true;
@@ -173,6 +174,7 @@ void SimulatedEngine::restart() {
 }
 
 void SimulatedEngine::serve_event() {
+  if (memory.variables.event != 0) runs->on_jump();
   if (memory.variables.event == SIGINT) raise(Status::cancelled);
   if (std::exchange(memory.variables.event, 0) != 0 && memory.variables.level > 0) *has_trapped = true;
 }
@@ -308,6 +310,7 @@ void SimulatedEngine::check_while_idle() {
   shown.clear();
   memory.printed.clear();
   if (unanswered > 0 || caller->session().state() != SessionState::live) return;
+  if (history.has_berth(caller->diary())) timeline.fail("job {} has kept a berth", job);
   for (const Key& name : names_used) {
     const size_t count = caller->session().count_of(name, LockMode::exclusive);
     if (count == memory.locks.count(name)) continue;

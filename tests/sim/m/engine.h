@@ -29,14 +29,14 @@ struct SimulatedEngine {
     bool is_refused = false;
     bool is_unanswered = false;
     bool owes_event = false;
-    Duration timeout{};
+    bool is_between_attempts = false;
+    Duration timeout{};  // Of the present attempt.
     Instant deadline = kNever;
   };
   // All that a rewind takes back.
   struct Memory {
     Variables variables;
     LockCommand command;
-    Instant lock_began;              // The latest such command, whatever rewinds have brought it back since.
     LockCounts locks;                // As M defines them, whatever the library thinks.
     std::vector<LockCounts> levels;  // At each TSTART.
     bool can_restart = false;
@@ -125,6 +125,7 @@ struct SimulatedEngine {
   std::optional<size_t> carrier;   // Of that.
   std::set<Key> names_used;
   size_t unanswered = 0;
+  Instant lock_asked = kNever;  // When the latest LOCK first asked the cluster for its names.
   std::shared_ptr<Caller> caller;
 
   std::optional<gtm::Interpreter> interpreter;

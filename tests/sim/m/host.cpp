@@ -120,11 +120,6 @@ Duration lock_time_left() {
 }
 void on_lock_refused() { engine().memory.command.is_refused = true; }
 bool make_lock_again() { return engine().memory.command.is_unanswered = true; }
-void end_lock_timeout_at(Instant end) {
-  if (end < engine().memory.lock_began + engine().memory.command.timeout)
-    engine().timeline.fail("a timeout of job {} began before its LOCK", engine().job);
-  engine().memory.command.deadline = end;
-}
 void restart_lock_timeout() {
   engine().memory.command.deadline = BootClock::now() + engine().memory.command.timeout;
 }

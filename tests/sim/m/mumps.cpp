@@ -48,7 +48,6 @@ void begin_lock_command(SimulatedEngine& engine, Frame type, bool is_resumed,
   const bool may_begin_run =
       engine.options.runs && (type == Frame::lock || !engine.transactions->locks().holds.empty());
   if (engine.options.runs && !is_resumed && type != Frame::release_all) engine.runs->before_lock_names();
-  if (!is_resumed) engine.memory.lock_began = engine.host.now();
   if (may_begin_run && !is_resumed) engine.runs->before_lock();
   if (may_begin_run) engine.runs->count_call();
   engine.memory.variables.out_of_time = 0;
@@ -67,6 +66,27 @@ std::string converse(SimulatedEngine& engine, Frame type, const std::vector<Key>
   engine.runs->at_edge();
   if (gnp::is_error(reply)) engine.raise(status_in(reply));
   return reply;
+}
+
+void begin_next_attempt(SimulatedEngine& engine) {
+  SimulatedEngine::LockCommand& command = engine.memory.command;
+  command.is_between_attempts = false;
+  engine.memory.variables.out_of_time = 0;
+  if (command.deadline == kNever) return;
+  command.timeout = std::max<Duration>(command.deadline - engine.host.now(), 1ms);
+  command.deadline = engine.host.now() + command.timeout;
+}
+
+// The table's own checks see that it keeps nobody waiting for a free name.
+void check_timeout(SimulatedEngine& engine, Duration timeout) {
+  const Instant now = engine.host.now();
+  if (now < engine.memory.command.deadline)
+    engine.timeline.fail("a LOCK of job {} timed out early", engine.job);
+  if (timeout <= 0s) return;
+  engine.timeline.tally("LOCKs that timed out");
+  if (engine.lock_asked > now - timeout + 1ms)
+    engine.timeline.fail("a LOCK of job {} timed out, though its names may have been free meanwhile",
+                         engine.job);
 }
 
 void end_lock_command(SimulatedEngine& engine) {
@@ -174,19 +194,26 @@ bool Mumps::lock(const std::vector<Key>& names, std::optional<Duration> timeout)
   SimulatedEngine& engine = *engine_;
   const auto work = [&](bool is_resumed) {
     engine.names_used.insert(names.begin(), names.end());
-    begin_lock_command(engine, Frame::lock, is_resumed, timeout);
     SimulatedEngine::LockCommand& command = engine.memory.command;
+    if (is_resumed && command.is_between_attempts) {
+      engine.runs->count_lock_again();
+      begin_next_attempt(engine);
+    } else {
+      begin_lock_command(engine, Frame::lock, is_resumed, timeout);
+      // What it sends would have to wait for those.
+      engine.lock_asked = engine.unanswered > 0 ? engine.host.now() : kNever;
+    }
     while (converse(engine, Frame::lock, names) != gnp::lock_reply(gnp::LockReply::granted)) {
       if (!std::exchange(command.is_unanswered, false) && engine.memory.variables.out_of_time != 0) {
         // From a transaction's fourth try on, one that has timed out before doesn't wait.
-        if (engine.host.now() < command.deadline && engine.memory.variables.level == 0)
-          engine.timeline.fail("a LOCK of job {} timed out early", engine.job);
+        if (engine.memory.variables.level == 0) check_timeout(engine, timeout.value());
         end_lock_command(engine);
         return Result{};
       }
       engine.serve_event();
-      engine.memory.variables.out_of_time = 0;
-      if (timeout) command.deadline = std::max(command.deadline, engine.host.now() + 1ms);
+      command.is_between_attempts = true;
+      if (engine.options.runs) engine.runs->before_lock_again();
+      begin_next_attempt(engine);
     }
     for (const Key& name : names) ++engine.memory.locks[name];
     engine.record(Command(Lock{names}));

@@ -27,10 +27,11 @@ class Mumps {
     int slow_reads = 0;  // Those that took a trip.
     int awaited = 0;     // Writes and lock calls.
     int rewinds = 0;
-    int waits() const { return commits + claims + slow_reads + awaited; }
+    int berths = 0;
+    int waits() const { return commits + claims + slow_reads + awaited + berths; }
     void operator+=(const Counts& more) {
-      *this = {commits + more.commits, claims + more.claims, slow_reads + more.slow_reads,
-               awaited + more.awaited, rewinds + more.rewinds};
+      *this = {commits + more.commits, claims + more.claims,   slow_reads + more.slow_reads,
+               awaited + more.awaited, rewinds + more.rewinds, berths + more.berths};
     }
   };
   // An M error. TRESTNOT is `conflict`, and Ctrl-C is `cancelled`.

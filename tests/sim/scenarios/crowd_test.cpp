@@ -214,6 +214,17 @@ TEST_P(Crowds, AndStayOutOfItsQueueIfThatWasLonger) {
   EXPECT_LT(figures.longest, 4300ms);
 }
 
+// One of them then holds the record that all hope for, and the others wait for that.
+TEST_P(Crowds, AlsoIfEachFirstLocksTheNextRecord) {
+  add_users(200);
+  Caller& clerk = open(0);
+  ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("VITAL")}}).ok());
+  agent(0).after(2s, [&] { start(clerk, UnlockAll{}); });
+  const Figures figures = measure("insert", 1);
+  EXPECT_LT(figures.awaited, 0.1);
+  EXPECT_LT(figures.longest, 2700ms);
+}
+
 TEST_P(Crowds, AlsoIfTheyHadWrittenBeforeThatLock) {
   add_users(300);
   Caller& clerk = open(0);

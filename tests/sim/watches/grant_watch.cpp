@@ -134,7 +134,7 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
   }
   if (result.status == Status::deadlock && !leads_back_to(session, call.lock))
     timeline_.fail("session #{} was told of a deadlock that is none", diary.number);
-  if (!result.ok()) return;
+  if (!result.ok() || call.lock.is_berth.value) return;
 
   if (left != Work::perhaps && result.flag != (left != Work::none)) {
     timeline_.fail("wrong word on the last holder: session #{} asked {} and the log gave {}", diary.number,
@@ -246,6 +246,7 @@ GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lo
   // The leader shortens the timeout of a call that has waited behind claims.
   Lock logged = call.lock;
   if (logged.timeout && logged.timeout < lock.timeout) logged.timeout = lock.timeout;
+  logged.is_berth = lock.is_berth;  // An old format drops it.
   if (call.told || codec::encode(logged) != codec::encode(lock)) {
     timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
                    describe(Command(lock)));

@@ -39,6 +39,10 @@ class GrantWatch {
     const auto session = sessions_.find(diary.number);
     return session != sessions_.end() && !session->second.holds.empty();
   }
+  const std::vector<Hold>& holds_of(const Diary& diary) { return sessions_[diary.number].holds; }
+  bool is_next(const Diary& diary, RequestNumber number) {
+    return sessions_[diary.number].used + 1 == number;
+  }
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
   // For a run that commits now: a lock that it took for granted, and then read the clock under.
   void check_assumed(const Diary& diary, const Lock& lock, bool shows_warnings) const;

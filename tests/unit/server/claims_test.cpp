@@ -188,6 +188,7 @@ TEST_F(ClaimsTest, ACrowdIsServedInOrderAndHoldsUpNoOtherFile) {
 TEST_F(ClaimsTest, ACrowdOfRunsHearsAtOnceOfALongHeldLockAndItsHolderIsNext) {
   const Key name = Key::of("FILE", 0);
   const SessionId holder{kCrowd};
+  claims.expire(now);
   for (uint64_t session = 1; session <= kCrowd; ++session) {
     Claim claim{.reads = {header}, .writes = {header}, .hold = kHold};
     claim.locks = {{name}};
@@ -198,19 +199,17 @@ TEST_F(ClaimsTest, ACrowdOfRunsHearsAtOnceOfALongHeldLockAndItsHolderIsNext) {
     claims.submit(agent, std::move(reads));
   }
   for (LockProbe& probe : asked) {
-    probe.taken = {{.holder = holder, .held_for = probe.session.value == 1 ? 200ms : 1s}};
+    if (probe.session != holder) probe.taken = {{.holder = holder, .held_for = 1s}};
     claims.on_probed(std::move(probe));
   }
-  ASSERT_EQ(granted(), std::vector{SessionId{1}});
-  claims.end({1});
-  const std::vector<Claims::Turn> told = claims.grant(now);
-  ASSERT_EQ(told.size(), kCrowd - 2);
+  std::vector<Claims::Turn> told;
+  while (claims.next_due(now) <= now) std::ranges::move(claims.grant(now), std::back_inserter(told));
+  ASSERT_EQ(told.size(), kCrowd);
   for (const Claims::Turn& each : told) {
-    EXPECT_EQ(each.taken, std::vector{name});
-    EXPECT_EQ(claims.is_holder(each.reads.session.id), each.reads.session.id == SessionId{2});
+    const bool is_holder = each.reads.session.id == holder;
+    EXPECT_EQ(each.taken, is_holder ? std::vector<Key>() : std::vector{name});
+    EXPECT_EQ(claims.is_holder(each.reads.session.id), is_holder);
   }
-  claims.end({2});
-  EXPECT_EQ(granted(), std::vector{holder});
 }
 
 TEST_F(ClaimsTest, ATurnThatIsKeptEndsSoonAfterItsHolderFallsSilentOrAtItsLimit) {

@@ -178,10 +178,10 @@ TEST_F(LockCrowds, AHolderPassesALongListThatInsistsOnItsLock) {
 TEST_F(LockCrowds, ARequestThatUnlocksAndLocksAgainDoesNotPassTheQueue) {
   holds(1, shared(all));
   holds(2, shared(all));
-  EXPECT_TRUE(bed->can_grant(id(1), shared(all), /*after_unlock=*/true));
+  EXPECT_TRUE(bed->can_grant(id(1), shared(all), {.after_unlock = true}));
   writers_wait();
-  EXPECT_TRUE(bed->can_grant(id(1), shared(all), /*after_unlock=*/false));
-  EXPECT_FALSE(bed->can_grant(id(1), shared(all), /*after_unlock=*/true));
+  EXPECT_TRUE(bed->can_grant(id(1), shared(all), {}));
+  EXPECT_FALSE(bed->can_grant(id(1), shared(all), {.after_unlock = true}));
 }
 
 TEST_F(LockCrowds, RingsThroughQueueOrderAreAllUndoneByOneSearch) {

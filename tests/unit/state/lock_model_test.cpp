@@ -76,7 +76,7 @@ class Comparison {
     const Lock request = waiter.lock;
     std::ranges::sort(waiter.lock.names);
     const bool is_sure = steady_->is_sure(session, request);
-    const bool can_grant = steady_->can_grant(session, request, false);
+    const bool can_grant = steady_->can_grant(session, request, {});
     const std::optional<Result> result = steady_.lock(session, request);
     ASSERT_EQ(restarting_.lock(session, request), result);
     EXPECT_EQ(can_grant, result && result->ok() && !result->flag);
@@ -120,7 +120,7 @@ class Comparison {
   void grant(LockModel::Waiter waiter, const Result& result) {
     ASSERT_TRUE(result.ok());
     EXPECT_LT(std::exchange(fence_, result.number), result.number);
-    const auto& [names, mode, timeout] = waiter.lock;
+    const auto& [names, mode, timeout, is_berth] = waiter.lock;
     const bool warns =
         std::ranges::any_of(names, [&, mode = mode](const Key& name) { return model_.warns(mode, name); });
     const bool is_exact = steady_.options.max_abandoned_locks > 100 && !had_ended_holds_;

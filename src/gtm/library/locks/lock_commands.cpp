@@ -63,6 +63,7 @@ void* hidden_locks = nullptr;
 bool is_in_command = false;  // The engine is at work on the names of one, and will come back here.
 bool owes_event = false;     // In place of an error.
 void (*next_unlock_all)() = nullptr;
+std::function<void()>& before_retry = *new std::function<void()>([] {});
 
 void forget_deeper_than(uintptr_t frame) {
   while (!unfinished.empty() && unfinished.back().frame < frame) unfinished.pop_back();
@@ -219,6 +220,10 @@ int finish(Value* timeout) {
   int granted = attempt(timeout);
   while (running.is_unanswered || (running.is_refused && (is_untimed() || interpreter->out_of_time() == 0))) {
     if (interpreter->event() != 0) interpreter->serve_event();
+    {
+      const SignalsPostponed postponed;
+      before_retry();
+    }
     running.names.give_again(*interpreter);
     granted = attempt(is_untimed() ? timeout : time_left(end_of_lock_timeout()));
   }
@@ -359,7 +364,7 @@ bool make_lock_again() { return running.is_unanswered = is_in_command; }
 
 void restart_lock_timeout() { running.began = BootClock::now(); }
 
-void end_lock_timeout_at(Instant end) { running.began += end - end_of_lock_timeout(); }
+void before_lock_retries(std::function<void()> hook) { before_retry = std::move(hook); }
 
 // The engine would drop its record of that name, and so the only way to free it.
 void on_failure_after_local_wait() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/time.h"
 #include "gtm/library/engine/interpreter.h"
 
@@ -29,7 +31,8 @@ void on_lock_refused();
 bool make_lock_again();
 // For that next attempt.
 void restart_lock_timeout();
-void end_lock_timeout_at(Instant end);
+// Calls `hook` before each such attempt, with signals postponed. It may take a checkpoint.
+void before_lock_retries(std::function<void()> hook);
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();
 

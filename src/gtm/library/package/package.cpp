@@ -71,7 +71,7 @@ void Package::merge(std::string_view destination, std::string_view source) {
 bool Package::share(std::string_view name, Instant deadline) {
   check_outside_transaction();
   Result result =
-      process_.lock({parse(name, &Scanner::lock_name)}, LockMode::shared, LockWait::until(deadline));
+      process_.lock({{parse(name, &Scanner::lock_name)}, LockMode::shared}, LockWait::until(deadline));
   return result.status != Status::lock_timeout && or_throw(std::move(result)).ok();
 }
 

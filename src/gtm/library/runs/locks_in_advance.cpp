@@ -39,7 +39,7 @@ bool LocksInAdvance::take(Duration time_limit) {
     const std::optional<Result> free = process_.exchange({std::move(test)}, wait.must_yield);
     if (!free || !free->ok()) return false;
   }
-  if (!process_.lock({wanted_.begin(), wanted_.end()}, LockMode::exclusive, wait).ok()) return false;
+  if (!process_.lock({{wanted_.begin(), wanted_.end()}}, wait).ok()) return false;
   process_.pass_on_warning();
   held_ = wanted_;
   return true;

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/runs/runs.h"
 
 namespace larch::gtm {
@@ -47,6 +48,11 @@ void Runs::intercept_commands(const std::function<bool()>& holds_locks) {
       if (holds_locks()) on_lock(call);
     });
   }
+  before_lock_retries([this] { before_lock_again(); });
+  process_.engine().before(process_.engine().long_jump(), [this](Call&) {
+    const SignalsPostponed postponed;
+    on_jump();
+  });
   interpreter.before(Operation::begin_locks, [this](Call&) {
     const SignalsPostponed postponed;
     before_lock_names();

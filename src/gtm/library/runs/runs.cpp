@@ -123,8 +123,7 @@ void Runs::begin(Mode mode) {
   LARCH_CHECK(!is_in_transaction_() && !claim_ && output_.empty());
   LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
-  cut_before_ = cut_before_names_ = cut_before_lock_ = 0;
-  first_timeout_ends_ = kNever;
+  cut_before_ = cut_before_names_ = 0;
   has_lost_guarded_ = false;
   interrupted_ = kNever;
   tally_.begin_try();
@@ -134,6 +133,7 @@ void Runs::begin(Mode mode) {
     drill_.begin_run();
     lulls_.begin_run();
     run_.begin();
+    if (!waits_.berth().empty()) run_.on_berth(waits_.berth());
   }
   begin_try();
 }
@@ -332,6 +332,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     if (try_.transactions == 0 && !drill_.is_on() && !needs_no_commit)
       ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || (fell_due && !is_at_lull)), fell_due);
     if (!try_.kept.empty()) has_brief_lock_ = true;
+    if (try_.has_locked) waits_.on_granted();
     advance_.on_handed_over();
     process_.check_holds({try_.kept.begin(), try_.kept.end()});
     if (try_.transactions > 0) advance_.forget_wants();

@@ -14,6 +14,7 @@
 #include "gtm/library/runs/early_reads.h"
 #include "gtm/library/runs/held_output.h"
 #include "gtm/library/runs/ledger.h"
+#include "gtm/library/runs/lock_waits.h"
 #include "gtm/library/runs/locks_in_advance.h"
 #include "gtm/library/runs/lulls.h"
 #include "gtm/library/runs/quiet_counters.h"
@@ -40,6 +41,9 @@ class Runs final : rewind::Owner, Speculation {
   void before_lock_names();
   void before_lock();  // Or an unlock. It may take a checkpoint. Then call count_call().
   void count_call();
+  void before_lock_again();                            // Its next attempt. It may take a checkpoint too.
+  void count_lock_again();                             // All that is left of that, after after_rewind().
+  void on_jump();                                      // Out of any command.
   bool holds(int descriptor, std::string_view bytes);  // If not, the engine writes them.
   void after_rewind();  // All that is left of the call that took the checkpoint.
   void at_edge() {
@@ -47,7 +51,6 @@ class Runs final : rewind::Owner, Speculation {
   }
 
   bool is_open() const { return mode_ == Mode::trying; }
-  bool has_acted() const { return is_open() && try_.has_acted; }
   Run& run() { return run_; }        // For its levels.
   void cut(std::string_view cause);  // Ends the run here, if there is one.
 
@@ -57,11 +60,10 @@ class Runs final : rewind::Owner, Speculation {
   // Outside a transaction. Sets it only if it still has the old value, taking none for "". Else it gives the
   // value that it has. A failure throws Error.
   std::optional<std::string> replace(const Set& set, std::string_view old);
-  // Each is false or none unless a run has taken the call. Then none is open.
+  // Each is false or none unless a run has taken the call. Then none is open. `retry`: at the next attempt.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
-  // When that LOCK's timeout ends, if it has been running since an earlier try. Else kNever.
-  Instant take_end_of_timeout() { return std::exchange(timeout_ends_, kNever); }
   bool unlock(const std::vector<Key>& names);
+  LockWaits& lock_waits() { return waits_; }      // For a lock call that no run has taken.
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
   // Begins a run if it can. These two need that first, before their caller changes anything.
@@ -120,13 +122,10 @@ class Runs final : rewind::Owner, Speculation {
     size_t answers = 0;  // That the program has had, to any call.
     size_t transactions = 0;
     size_t lock_commands = 0;
-    size_t lock_calls = 0;  // The same, counted once they have their arguments.
     Instant transaction_began;
     Instant began;
     Duration computed_before{};  // The processor's time by then.
     Duration excused{};          // Of the time since.
-    Key hoped_for;               // The new record that it has last locked, if that call could wait.
-    size_t hoped_at = 0;         // In lock calls.
     Duration transaction_waited{};
     Instant timeout_at_transaction;  // When $ZTIMEOUT was then to ring.
     bool is_alone = false;           // Nothing came before the last transaction.
@@ -168,7 +167,6 @@ class Runs final : rewind::Owner, Speculation {
   void after_spared_wait();
   void set_deadline();
   bool excuse_idleness();
-  void leave_for_crowd();
   void order_input();
   bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
   Instant lull() const;
@@ -208,6 +206,7 @@ class Runs final : rewind::Owner, Speculation {
   Lulls lulls_;
   HeldOutput output_;
   LocksInAdvance advance_{process_};
+  LockWaits waits_{process_};
   std::function<bool()> is_in_transaction_;
 
   Mode mode_ = Mode::idle;
@@ -222,17 +221,15 @@ class Runs final : rewind::Owner, Speculation {
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
-  Instant first_timeout_ends_ = kNever;  // Of the LOCK at which the run began, as its first try found.
-  Instant timeout_ends_ = kNever;
-  size_t cut_before_ = 0;        // The transaction, from 1, that an earlier try could not get through.
-  bool may_run_alone_ = false;   // If not, it is awaited.
-  size_t cut_before_names_ = 0;  // The lock command, from 1, among whose names an earlier try had to end.
-  size_t cut_before_lock_ = 0;   // The lock call, from 1, at which a crowd waits.
-  bool has_timed_out_in_crowd_ = false;  // So the next lock call is probably the same.
-  std::optional<Ticket> claim_;          // For the next try.
-  size_t awaited_ = 0;                   // How many more calls are to begin no run.
-  size_t fallbacks_ = 0;                 // Since a run last applied.
-  std::optional<Result> failure_;        // Of a run that has been rewound. The next call gets it.
+  size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
+  bool may_run_alone_ = false;     // If not, it is awaited.
+  size_t cut_before_names_ = 0;    // The lock command, from 1, among whose names an earlier try had to end.
+  bool owes_lock_a_run_ = false;   // It began with none, as the repeat that it turned out not to be.
+  bool has_lock_waited_ = false;   // The one whose next attempt began this run. So its timeout is running.
+  std::optional<Ticket> claim_;    // For the next try.
+  size_t awaited_ = 0;             // How many more calls are to begin no run.
+  size_t fallbacks_ = 0;           // Since a run last applied.
+  std::optional<Result> failure_;  // Of a run that has been rewound. The next call gets it.
 };
 
 }  // namespace larch::gtm

@@ -17,11 +17,24 @@ using rewind::Cause;
 void Runs::before_lock() {
   rewind::safe_point();
   let_output_out_before_lock();
-  // Only here, since its arguments may have read nodes, and so begun a run.
-  const bool is_crowded = std::exchange(has_timed_out_in_crowd_, false) && !try_.has_acted;
-  if (is_open() && (++try_.lock_calls == cut_before_lock_ || is_crowded) && !is_in_transaction_())
-    rewind::output_barrier("lock");
-  if (pays() && should_begin()) begin(Mode::trying);
+  if (!waits_.expects_repeat() && pays() && should_begin()) begin(Mode::trying);
+}
+
+void Runs::before_lock_again() {
+  if (!std::exchange(owes_lock_a_run_, false) && waits_.berth().empty()) return;
+  if (!should_begin() || process_.interpreter().event() != 0) return;
+  has_lock_waited_ = !waits_.berth().empty();
+  begin(Mode::trying);
+  count_lock_again();
+}
+
+void Runs::count_lock_again() {
+  count_call();
+  if (!has_lock_waited_) restart_lock_timeout();
+}
+
+void Runs::on_jump() {
+  if (!is_open() && !process_.is_exiting()) waits_.give_back();
 }
 
 // An interrupt that is served in the wait would have the names worked out again.
@@ -56,19 +69,19 @@ Run::Look Runs::look_at(const Lock& lock) {
   return is_busy && !is_in_transaction_() ? Run::Look::busy : run_.on_looked(lock, *result);
 }
 
-// The next try ends before that command, or before that of the record which it hopes to add. So a run begins
-// there, and can wait for its turn while the timeout runs.
-void Runs::leave_for_crowd() {
-  const size_t command = try_.kept.contains(try_.hoped_for) ? try_.hoped_at : try_.lock_calls;
-  if (is_first_call() || command == 0 || command == cut_before_lock_ || owed_ != Owed::nothing) return;
-  cut_before_lock_ = command;
-  lose(Owed::same_try, Tally::Outcome::uncuttable, "lock");
-  throw Leave();
-}
-
 std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
   if (!planted(Bug::lock_passes_output)) let_output_out();  // Its names may have printed.
+  const bool may_queue = timeout > 0s && is_enabled() && !is_in_transaction_();
+  if (may_queue && waits_.is_repeat(names)) {
+    cut("lock");
+    return std::nullopt;
+  }
+  if (waits_.expects_repeat()) {
+    waits_.forget();
+    owes_lock_a_run_ = may_queue && !is_open() && make_lock_again();
+    if (owes_lock_a_run_) return Status::retry;
+  }
   if (!is_open()) return std::nullopt;
   Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
   std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
@@ -81,18 +94,6 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
       lacking.names.empty() || run_.lock(lacking, is_hopeful) ? Run::Look::granted : Run::Look::unclear;
   if (look == Run::Look::unclear && timeout <= 0s && try_.is_alone && is_uncuttable())
     look = look_at(lacking);
-  const bool began_here = is_first_call() || planted(Bug::time_lock_from_checkpoint);
-  const Instant ends = began_here && run_.lost_tries() > 0 ? first_timeout_ends_ : kNever;
-  // If a crowd asked for the lock as their timeouts ended, one of them would always get it, and not the
-  // claims.
-  if (look == Run::Look::unclear && timeout > 0s && BootClock::now() >= ends) {
-    look = look_at(lacking);
-    if (look == Run::Look::busy) {
-      cut("lock");
-      timeout_ends_ = ends;
-      has_timed_out_in_crowd_ = true;
-    }
-  }
   if (look == Run::Look::busy) return Status::lock_timeout;
   if (look == Run::Look::unclear) {
     // A timer that the transaction has set wouldn't ring in a wait ahead of it.
@@ -106,20 +107,13 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
           timeout > 0s ? may_wait_ahead && advance_.want(wanted, shortest, try_.only_tried) : !try_.is_alone;
       stop_before_transaction("lock", may_run_alone, names.front());
     }
-    if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
     cut("lock");
-    timeout_ends_ = ends;
-    has_brief_lock_ = true;
+    const Run::Use use = run_.use_of(lacking);
+    // One that took the lock itself at each repeat would keep a crowd's queue full.
+    if (may_queue && use != Run::Use::brief)
+      waits_.expect(names, use == Run::Use::crowded ? LockWaits::For::berth : LockWaits::For::lock);
+    if (!may_queue || use != Run::Use::crowded) has_brief_lock_ = true;
     return std::nullopt;
-  }
-  if (timeout > 0s && !is_in_transaction_() && !lacking.names.empty()) {
-    run_.on_timeout(lacking, timeout, is_first_call());
-    if (began_here && first_timeout_ends_ == kNever && timeout != Duration::max())
-      first_timeout_ends_ = BootClock::now() + timeout;
-    if (run_.is_new_record(names.front())) {
-      try_.hoped_for = names.front();
-      try_.hoped_at = try_.lock_calls;
-    }
   }
   try_.kept.insert(names.begin(), names.end());
   try_.has_locked = true;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "gtm/library/engine/errors.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/transactions/long_turn.h"
@@ -434,25 +435,22 @@ void Transactions::update_all(std::vector<Update> updates) {
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
   const bool is_timed = timeout > 0s && timeout != Duration::max();
-  const bool had_acted = runs_.has_acted();
+  const bool was_in_run = runs_.is_open();
   const auto end_timeout = [this] {
     process_.cancel_lock_timer();
     process_.interpreter().out_of_time() = 1;
   };
-  if (const auto status =
-          process_.foresees_refusal(Lock{names}) ? std::nullopt : runs_.lock(names, timeout)) {
-    if (const Instant ends = runs_.take_end_of_timeout(); ends != kNever) end_lock_timeout_at(ends);
+  if (process_.foresees_refusal(Lock{names})) runs_.cut("call");
+  if (const auto status = runs_.lock(names, timeout)) {
     if (status == Status::lock_timeout) end_timeout();
-    return {*status};
+    return {status == Status::ok ? Status::ok : Status::lock_timeout};
   }
-  // The holder may have been waiting for what that run has only now applied.
-  // Or this call's timeout has been running since before a rewind.
-  const Instant ends = runs_.take_end_of_timeout();
-  if (is_timed && (had_acted || ends != kNever) && !runs_.is_open() && make_lock_again()) {
-    ends != kNever ? end_lock_timeout_at(ends) : restart_lock_timeout();
+  // That run's commit took time, and the holder may have been waiting for it.
+  if (is_timed && was_in_run && !planted(Bug::time_lock_from_checkpoint) && make_lock_again()) {
+    restart_lock_timeout();
     return {Status::lock_timeout};
   }
-  if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
+  if (!is_open()) return runs_.lock_waits().wait(names, wait).value_or(Result{Status::lock_timeout});
   const Instant asked = BootClock::now();
   if (is_timed && lost_.has_waited_for(names)) end_timeout();
   Result result = unseen_locks_.lock(names, wait);

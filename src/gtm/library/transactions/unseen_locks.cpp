@@ -19,21 +19,20 @@ constexpr size_t kMostAtCommit = kMostKept + kMaxLockNames;
 }  // namespace
 
 Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
-  if (held_.empty()) return process_.lock(names, LockMode::exclusive, wait);
+  if (held_.empty()) return process_.lock({names}, wait);
   // A program may also wait by asking again and again.
   const Instant began = std::min(first_refusal_, BootClock::now());
   const Instant end = began + kLongestLockWait;
-  Result result =
-      process_.lock(names, LockMode::exclusive,
-                    {.has_timed_out = [&] { return wait.has_timed_out() || BootClock::now() >= end; },
-                     .must_yield = wait.must_yield,
-                     .deadline = std::min(wait.deadline, end),
-                     .ends_at_deadlock = true});
+  Result result = process_.lock(
+      {names}, {.has_timed_out = [&] { return wait.has_timed_out() || BootClock::now() >= end; },
+                .must_yield = wait.must_yield,
+                .deadline = std::min(wait.deadline, end),
+                .ends_at_deadlock = true});
   if (result.status != Status::lock_timeout && result.status != Status::deadlock) return result;
   first_refusal_ = began;
   if (result.status != Status::deadlock && BootClock::now() < end) return result;
   give_back();
-  return process_.lock(names, LockMode::exclusive, wait);
+  return process_.lock({names}, wait);
 }
 
 std::vector<Key> UnseenLocks::keep_until_commit(std::vector<Key> names) {
@@ -93,7 +92,7 @@ bool UnseenLocks::take_back() {
     const auto end =
         std::next(given_back_.begin(), std::min<ptrdiff_t>(std::ssize(given_back_), kMaxLockNames));
     const std::vector<Key> names(given_back_.begin(), end);
-    Result grant = process_.lock(names, LockMode::exclusive, wait);
+    Result grant = process_.lock({names}, wait);
     if (grant.status == Status::lock_timeout) return false;
     or_throw(std::move(grant));
     for (const Key& name : names) held_.insert(given_back_.extract(name));
