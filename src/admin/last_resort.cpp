@@ -13,10 +13,7 @@ namespace {
 
 using Servers = std::vector<const ServerStatus*>;
 
-// The order in which Raft ranks logs.
-bool is_ahead(const ServerStatus* one, const ServerStatus* other) {
-  return std::pair(one->last_term, one->last_index) > std::pair(other->last_term, other->last_index);
-}
+bool is_ahead(const ServerStatus* one, const ServerStatus* other) { return one->rank() > other->rank(); }
 
 std::string disk_of(const ServerStatus& server) {
   if (!server.reachable) return "no answer";
@@ -48,10 +45,7 @@ bool includes(const std::vector<ServerId>& ids, ServerId id) { return std::range
 // A replica has no vote, unless it is just losing one.
 bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
   return !server.place || has_vote(server.place->role) ||
-         includes(std::ranges::max(
-                      cluster.servers, {},
-                      [](const ServerStatus& each) { return std::pair(each.last_term, each.last_index); })
-                      .known_voters,
+         includes(std::ranges::max_element(cluster.servers, {}, &ServerStatus::rank)->known_voters,
                   server.id);
 }
 
@@ -64,6 +58,7 @@ std::string risk(const ServerStatus& best, const ClusterStatus& cluster, const s
     if (server.last_term == best.last_term)
       sure = std::max(sure, std::min(server.commit_index, best.last_index));
   }
+  if (!best.knows_commit) sure = best.last_index;
   if (were_enough) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
@@ -100,6 +95,22 @@ bool is_beyond_every_store(const ServerStatus& best, const ClusterStatus& cluste
 }
 
 }  // namespace
+
+std::optional<Later> known_beyond(const ServerStatus& best, const ClusterStatus& cluster) {
+  const ServerStatus& newest = *std::ranges::max_element(cluster.servers, {}, &ServerStatus::rank);
+  const consensus::Missed missed =
+      is_ahead(&newest, &best) ? missed_by(best.membership, newest.membership) : consensus::Missed::nothing;
+  if (missed == consensus::Missed::nothing) return std::nullopt;
+  const bool is_epoch = missed == consensus::Missed::epoch;
+  return Later{
+      newest.id,
+      fmt::format(
+          "server {} has seen the cluster go on to entry {}, through a {} that server {} missed. Every "
+          "write since would be LOST{}",
+          newest.id.value, newest.last_index.value,
+          is_epoch ? name_of(newest.membership.epochs.current().cause) : "change of members", best.id.value,
+          is_epoch ? ", and some that were listed as lost may be back" : "")};
+}
 
 LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed) {
   if (cluster.leader) return {"The cluster has a leader, from which every server will catch up safely.\n"};
@@ -158,6 +169,14 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   }
   if (const std::string ahead = replicas_ahead_of(best, cluster); !ahead.empty()) {
     plan.account += ahead;
+    return plan;
+  }
+  if (const std::optional<Later> later = known_beyond(best, cluster);
+      later && cluster.find(later->witness)->has_role(consensus::Role::tiebreaker)) {
+    plan.account += fmt::format(
+        "These disks are behind: {}. Start the servers that have those writes, or restore a backup. To lose "
+        "them instead, stop server {} until the election is over.\n",
+        later->words, later->witness.value);
     return plan;
   }
   // If the disks that knew of a removal are gone, only the operator's file still shows it.

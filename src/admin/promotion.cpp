@@ -21,8 +21,6 @@ std::vector<uint64_t> numbers_of(const std::vector<ServerId>& ids) {
   return numbers;
 }
 
-std::pair<Term, Index> log_of(const ServerStatus& server) { return {server.last_term, server.last_index}; }
-
 bool could_inherit(const ServerStatus& server) {
   return server.reachable && server.place && !server.is_arbiter();
 }
@@ -33,7 +31,7 @@ std::map<std::string, const ServerStatus*> newest_store_by_site(const ClusterSta
   for (const ServerStatus& server : cluster.servers) {
     if (!could_inherit(server)) continue;
     const ServerStatus*& best = newest[server.place->site];
-    if (best == nullptr || log_of(server) > log_of(*best)) best = &server;
+    if (best == nullptr || server.rank() > best->rank()) best = &server;
   }
   return newest;
 }
@@ -51,7 +49,7 @@ std::string the_standby(const ClusterStatus& cluster) {
     throw std::runtime_error("no standby answers. To promote any other site, name it with --site");
   throw std::runtime_error(fmt::format(
       "there are several standbys, so name one with --site. None has a newer log than site {}",
-      std::ranges::max(sites, {}, [&](const std::string& site) { return log_of(*newest.at(site)); })));
+      std::ranges::max(sites, {}, [&](const std::string& site) { return newest.at(site)->rank(); })));
 }
 
 // An unfinished promotion may fence the old site long afterwards. Empty unless all are fenced.
@@ -59,7 +57,7 @@ std::string site_that_alone_loses_nothing(const ClusterStatus& cluster) {
   if (!std::ranges::all_of(cluster.servers, &ServerStatus::is_fenced)) return "";
   const auto newest = newest_store_by_site(cluster);
   for (const auto& one : newest) {
-    const auto is_as_new = [&](const auto& other) { return log_of(*other.second) >= log_of(*one.second); };
+    const auto is_as_new = [&](const auto& other) { return other.second->rank() >= one.second->rank(); };
     if (std::ranges::count_if(newest, is_as_new) == 1) return one.first;
   }
   return "";
@@ -67,8 +65,7 @@ std::string site_that_alone_loses_nothing(const ClusterStatus& cluster) {
 
 bool could_elect(const ClusterStatus& cluster) {
   return std::ranges::any_of(cluster.servers, [&](const ServerStatus& by) {
-    return !by.is_fenced() && by.membership.is_voter(by.id) &&
-           by.advice.find("finish the move") == std::string::npos &&
+    return !by.is_fenced() && by.membership.is_voter(by.id) && by.remedy != consensus::Remedy::end_of_move &&
            are_enough(consensus::Enough::to_agree, by.membership, [&](const consensus::Member& member) {
              const ServerStatus* voter = cluster.find(member.id);
              return voter != nullptr && voter->reachable && !voter->lost_data &&
@@ -81,25 +78,36 @@ bool has_begun(const ServerStatus& best, const ClusterStatus& cluster) {
   return best.is_fenced() || best.promotion < cluster.latest_promotion();
 }
 
-// As in RaftImpl::begin_epoch.
-Index last_kept_by(const Promotion& plan, const ClusterStatus& cluster) {
+std::vector<ServerId> heirs_with_own_disks(const Promotion& plan, const ClusterStatus& cluster) {
+  std::vector<ServerId> heirs = plan.heirs;
+  std::erase_if(heirs, [&](ServerId id) { return cluster.find(id)->lost_data; });
+  return heirs;
+}
+
+bool holds_every_write(const Promotion& plan, const ClusterStatus& cluster,
+                       const consensus::Testimony& testimony) {
   const ServerStatus& best = *cluster.find(plan.best);
-  const auto is_real = [&](const consensus::Member& member) {
-    return std::ranges::count(plan.heirs, member.id) > 0 && !cluster.find(member.id)->lost_data;
-  };
-  if (are_enough(consensus::Enough::to_agree, best.membership, is_real)) return best.last_index;
-  Index committed;
-  for (const ServerId heir : plan.heirs) committed = std::max(committed, cluster.find(heir)->commit_index);
-  return committed;
+  return hold_every_write(best.membership, best.are_members_committed, heirs_with_own_disks(plan, cluster),
+                          testimony);
+}
+
+std::string loss_in(const Promotion& plan, const ClusterStatus& cluster) {
+  const ServerStatus& best = *cluster.find(plan.best);
+  if (plan.testimony != consensus::Testimony{})
+    return "Every write needed one of them, so none is lost, unless a disk was put back to an older copy.\n";
+  Index kept = holds_every_write(plan, cluster, {}) || !best.knows_commit ? best.last_index : Index{};
+  for (const ServerId heir : plan.heirs) kept = std::max(kept, cluster.find(heir)->commit_index);
+  return fmt::format(
+      "Any write acknowledged after entry {} is LOST. The servers list those, the old ones when they "
+      "return.\n",
+      kept.value);
 }
 
 std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
   std::string text = fmt::format(
-      "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n"
-      "Any write acknowledged after entry {} is LOST. The servers list those, the old ones when they "
-      "return.\n",
-      plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, last_kept_by(plan, cluster).value);
+      "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n{}",
+      plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, loss_in(plan, cluster));
   if (has_begun(best, cluster)) {
     text +=
         "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n"
@@ -133,8 +141,8 @@ Term finished_promotion_of(const ServerStatus& server) {
 std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
   std::vector<std::string> steps;
   for (const ServerStatus& server : cluster.servers) {
-    if (finished_promotion_of(server) <= best.last_term) continue;
-    const bool knows_by_list = server.last_term < server.finished_promotion;
+    if (finished_promotion_of(server) <= best.rank().promotion) continue;
+    const bool knows_by_list = server.rank().promotion < server.finished_promotion;
     steps.push_back(knows_by_list ? fmt::format("move server {}'s list of lost writes away", server.id.value)
                                   : fmt::format("start server {} on an empty folder", server.id.value));
   }
@@ -148,10 +156,10 @@ std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatu
 void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
   const ServerStatus& witness =
       *std::ranges::max_element(cluster.servers, {}, [](const ServerStatus& server) {
-        return std::tuple(finished_promotion_of(server), !server.is_arbiter(), log_of(server));
+        return std::tuple(finished_promotion_of(server), !server.is_arbiter(), server.rank());
       });
-  if (finished_promotion_of(witness) <= best.last_term) return;
-  const bool has_it = could_inherit(witness) && witness.last_term >= witness.finished_promotion;
+  if (finished_promotion_of(witness) <= best.rank().promotion) return;
+  const bool has_it = could_inherit(witness) && witness.rank().promotion >= witness.finished_promotion;
   throw std::runtime_error(fmt::format(
       "site {} missed a promotion that server {} knows of, so it could bring back writes that were listed as "
       "lost. Promote {}, or else restore a backup{}",
@@ -165,6 +173,17 @@ bool was_begun_for(const Promotion& plan, Term promotion) {
       plan.heirs, [&](ServerId heir) { return (promotion.value - heir.value) % kServersInATerm == 0; });
 }
 
+// One that knows that a site has been elected, in a promotion that the heirs lack.
+ServerId witness_of_rival(const Promotion& plan, const ClusterStatus& cluster) {
+  for (const ServerStatus& server : cluster.servers) {
+    const bool has_elected = server.term >= server.promotion && !was_begun_for(plan, server.promotion);
+    if (std::max(has_elected ? server.promotion : Term{}, server.finished_promotion) >
+        cluster.find(plan.best)->rank().promotion)
+      return server.id;
+  }
+  return {};
+}
+
 // Why the tiebreaker and the heirs can't stop every other site by themselves. Empty if they can.
 std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
@@ -174,7 +193,9 @@ std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& clus
   if (tiebreaker == nullptr || !tiebreaker->reachable) return name + " does not answer";
   if (!tiebreaker->missed_no_promotion && !planted(Bug::promote_by_a_forgetful_tiebreaker))
     return name +
-           " has rebooted or lost its disk since it last heard a leader, and may have forgotten things";
+           " has rebooted, lost its disk or been told of a last resort since it last heard a leader, and may "
+           "have forgotten things";
+  if (tiebreaker->is_removed) return name + " was removed from the cluster";
   const auto answers = [&](const consensus::Member& member) {
     return cluster.find(member.id) != nullptr && cluster.find(member.id)->reachable;
   };
@@ -182,24 +203,51 @@ std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& clus
   if (std::ranges::all_of(tiebreaker->membership.members, answers) &&
       std::ranges::all_of(best.membership.members, answers))
     return "";
-  for (const ServerStatus& server : cluster.servers) {
-    const bool has_elected = server.term >= server.promotion && !was_begun_for(plan, server.promotion);
-    if (std::max(has_elected ? server.promotion : Term{}, server.finished_promotion) <= best.last_term)
-      continue;
+  if (const ServerId witness = witness_of_rival(plan, cluster)) {
     return fmt::format("server {} knows that another site was promoted, and all its writes would be lost",
-                       server.id.value);
+                       witness.value);
   }
   const auto are_blocked = [&](const consensus::Grantors& grantors) {
     return grantors.tiebreaker == tiebreaker->id && are_most_of_a_site(grantors, plan.heirs);
   };
-  const bool knows_better = log_of(*tiebreaker) > log_of(best) && !planted(Bug::promote_the_removed);
+  const bool knows_better = tiebreaker->rank() > best.rank() && !planted(Bug::promote_the_removed);
   if (tiebreaker->grantors.empty() || !std::ranges::all_of(best.grantors, are_blocked) ||
       (knows_better && !std::ranges::all_of(tiebreaker->grantors, are_blocked))) {
     return name +
            " says that a leader could serve without it and these servers. They were removed, or had "
            "yet to catch up";
   }
+  // Half of the site is enough to store a change of grantors.
+  const auto would_have_heard = [&](const consensus::Grantors& grantors) {
+    return are_most_of_a_site(grantors, heirs_with_own_disks(plan, cluster));
+  };
+  if (!std::ranges::all_of(best.grantors, would_have_heard) && !planted(Bug::count_emptied_heirs))
+    return name + " may have been replaced unawares, since half of this site's disks are lost or silent";
   return "";
+}
+
+bool third_place_knows_no_change(const Promotion& plan, const ClusterStatus& cluster) {
+  const ServerStatus& best = *cluster.find(plan.best);
+  if (best.grantors.size() != 1 || !doubt_of_tiebreaker(plan, cluster).empty()) return false;
+  return cluster.find(best.grantors.front().tiebreaker)->membership.changes.value <=
+             best.membership.changes.value &&
+         are_most_of_a_site(best.grantors.front(), heirs_with_own_disks(plan, cluster));
+}
+
+// It holds only if it is the same once all are fenced.
+consensus::Testimony testimony_for(const Promotion& plan, const ClusterStatus& cluster) {
+  if (plan.is_last_resort || witness_of_rival(plan, cluster) ||
+      known_beyond(*cluster.find(plan.best), cluster))
+    return {};
+  consensus::Testimony testimony{third_place_knows_no_change(plan, cluster)};
+  for (const ServerId id : plan.fenced) {
+    const ServerStatus* server = cluster.find(id);
+    if (server != nullptr && server->reachable && !server->lost_data &&
+        !server->has_role(consensus::Role::tiebreaker) && server->rank() <= cluster.find(plan.best)->rank())
+      testimony.not_ahead.push_back(id);
+  }
+  const bool helps = holds_every_write(plan, cluster, testimony) && !holds_every_write(plan, cluster, {});
+  return helps ? testimony : consensus::Testimony{};
 }
 
 // Empty if two of three places agree: the heirs and the tiebreaker, or else the heirs and the other sites.
@@ -211,7 +259,7 @@ std::string lack_of_agreement(const Promotion& plan, const ClusterStatus& cluste
     if (server == nullptr || !server->reachable || server->lost_data) unsure.push_back(member.id);
   }
   const auto is_ahead = [&](const ServerStatus& server) {
-    return log_of(server) > log_of(*cluster.find(plan.best));
+    return server.rank() > cluster.find(plan.best)->rank();
   };
   if (!could_serve_alone(known, unsure, plan.site) && std::ranges::none_of(cluster.servers, is_ahead))
     return "";
@@ -226,15 +274,21 @@ std::runtime_error refusal_without_last_resort(const std::string& lack) {
       lack));
 }
 
+std::runtime_error refusal_to_pass(const Later& later) {
+  return std::runtime_error(fmt::format(
+      "{}. Start the servers that have those writes, or restore a backup. To accept the loss instead, add "
+      "--last-resort",
+      later.words));
+}
+
 void check_passes_no_log(const Promotion& plan, const ClusterStatus& cluster) {
   const auto is_heir = [&](const ServerStatus& server) {
     return std::ranges::count(plan.heirs, server.id) > 0;
   };
   const ServerStatus& newest =
       *std::ranges::max_element(cluster.servers, {}, [&](const ServerStatus& server) {
-        return std::tuple(
-            server.membership.is_tiebreaker(server.id) ? std::pair<Term, Index>() : log_of(server),
-            is_heir(server), could_inherit(server));
+        return std::tuple(server.membership.is_tiebreaker(server.id) ? consensus::Rank{} : server.rank(),
+                          is_heir(server), could_inherit(server));
       });
   if (is_heir(newest)) return;
   const bool is_elsewhere = could_inherit(newest) && newest.place->site != plan.site;
@@ -307,6 +361,8 @@ Promotion plan_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& c
   plan.account =
       fmt::format("Site {} would serve alone. If another site was promoted, its writes are not here.\n{}",
                   plan.site, demand_of_last_resort(plan.silent));
+  if (const std::optional<Later> later = known_beyond(leader, cluster))
+    plan.account += fmt::format("Beware: {}.\n", later->words);
   return plan;
 }
 
@@ -325,16 +381,17 @@ std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, T
   const auto fence = [&](ServerId id) {
     const json word = {{"term", term.value},
                        {"start", surveyed.find(id)->start},
-                       {"is_heir", std::ranges::count(heirs, id) > 0},
-                       {"off", numbers_of(silent)},  // These two are for release 0.9.0.
-                       {"since_us", INT64_MAX}};
+                       {"is_heir", std::ranges::count(heirs, id) > 0}};
     all.push_back({id, "fence", word.dump()});
   };
   std::ranges::for_each(heirs, fence);
   std::ranges::for_each(fenced, fence);
   for (const ServerId id : heirs) {
-    const json word = {
-        {"term", term.value}, {"present", numbers_of(heirs)}, {"start", surveyed.find(id)->start}};
+    const json word = {{"term", term.value},
+                       {"present", numbers_of(heirs)},
+                       {"start", surveyed.find(id)->start},
+                       {"knows_no_change", testimony.knows_no_change},
+                       {"not_ahead", numbers_of(testimony.not_ahead)}};
     all.push_back({id, "promote", word.dump()});
   }
   return all;
@@ -344,6 +401,10 @@ void Promotion::check_once_fenced(const ClusterStatus& cluster) const {
   check_passes_no_log(*this, cluster);
   if (const std::string lack = lack_of_agreement(*this, cluster); !lack.empty() && !is_last_resort)
     throw refusal_without_last_resort(lack);
+  if (const auto later = known_beyond(*cluster.find(best), cluster); later && !needs_word())
+    throw refusal_to_pass(*later);
+  if (testimony != consensus::Testimony{} && testimony != testimony_for(*this, cluster))
+    throw std::runtime_error("the servers no longer prove that no write would be lost");
 }
 
 bool is_settled(const ClusterStatus& cluster) {
@@ -358,7 +419,7 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   const ServerStatus* leader = cluster.find(cluster.leader);
   const bool is_led = leader != nullptr && leader->place && leader->promotion == cluster.latest_promotion();
   if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site)) {
-    if (leader->advice.starts_with("Writes wait"))
+    if (leader->remedy == consensus::Remedy::second_site)
       throw std::runtime_error(fmt::format("site {} leads already. {}", leader->place->site, leader->advice));
     return {.site = leader->place->site};
   }
@@ -400,17 +461,31 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   check_missed_no_promotion(*best, cluster);
   check_passes_no_log(plan, cluster);
   check_passes_no_voter(plan, cluster);
+  const std::string lack = lack_of_agreement(plan, cluster);
+  const std::optional<Later> later = known_beyond(*best, cluster);
+  if (!lack.empty() && !allows_last_resort) throw refusal_without_last_resort(lack);
+  if (later && !allows_last_resort) throw refusal_to_pass(*later);
+  plan.is_last_resort = !lack.empty();
+  plan.passes_later = later.has_value();
+  plan.testimony = testimony_for(plan, cluster);
   plan.account = account_of(plan, cluster);
-  if (const std::string lack = lack_of_agreement(plan, cluster); !lack.empty()) {
-    if (!allows_last_resort) throw refusal_without_last_resort(lack);
-    plan.is_last_resort = true;
+  if (later) plan.account += fmt::format("Beware: {}.\n", later->words);
+  if (plan.is_last_resort)
     plan.account += fmt::format("This is the last resort: {}.\n{}", lack, demand_of_last_resort(plan.silent));
-  }
   return plan;
 }
 
-Promotion::Order order_to_go_on_alone(const ServerStatus& leader) {
-  return {leader.id, "go_on_alone", nlohmann::json{{"term", leader.promotion.value}}.dump()};
+// A third place that the leader can't reach would go on believing that no site serves without it.
+std::vector<Promotion::Order> orders_to_go_on_alone(const ServerStatus& leader,
+                                                    const ClusterStatus& cluster) {
+  std::vector<Promotion::Order> all;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.missed_no_promotion && server.id != leader.id && server.membership.is_arbiter(server.id) &&
+        !planted(Bug::go_on_alone_untold))
+      all.push_back({server.id, "withdraw", "{}"});
+  }
+  all.push_back({leader.id, "go_on_alone", nlohmann::json{{"term", leader.promotion.value}}.dump()});
+  return all;
 }
 
 }  // namespace larch::admin

@@ -24,9 +24,12 @@ struct Promotion {
   std::vector<ServerId> heirs;
   std::vector<ServerId> fenced;  // The others that answer.
   std::vector<ServerId> silent;
-  bool is_last_resort = false;  // No second place agrees, so it rests on the word that the silent are off.
-  std::string account;          // For the operator to read first.
+  bool is_last_resort = false;     // No second place agrees, so it rests on the word that the silent are off.
+  bool passes_later = false;       // A server knows of a history that the heirs lack. See known_beyond.
+  consensus::Testimony testimony;  // Empty unless it lets the heirs keep their whole log.
+  std::string account;             // For the operator to read first.
 
+  bool needs_word() const { return is_last_resort || passes_later; }
   // Its last bits name the best heir, so that a fence shows which site it was for.
   Term term_at(const ClusterStatus& surveyed, std::chrono::system_clock::time_point now) const;
   // Each must be done before the next is given. They may stop anywhere, and a new promotion begin.
@@ -45,7 +48,7 @@ bool is_settled(const ClusterStatus& cluster);
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
                          bool allows_last_resort = false);
 
-// For a leader that is waiting.
-Promotion::Order order_to_go_on_alone(const ServerStatus& leader);
+// For a leader that is waiting. Each must be done before the next is given.
+std::vector<Promotion::Order> orders_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& cluster);
 
 }  // namespace larch::admin

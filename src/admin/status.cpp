@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 
 #include "admin/last_resort.h"
@@ -15,12 +14,11 @@
 namespace larch::admin {
 namespace {
 
+using consensus::Remedy;
 using nlohmann::json;
 
 constexpr uint64_t kSmallLag = 1000;
 constexpr int64_t kDaysToRenew = 30;  // As in the alerts.
-
-constexpr std::array kCauses = {"restore", "forced election", "promotion"};
 
 consensus::Member read_member(const json& member) {
   const bool is_suspended = member.value("suspended", false);
@@ -30,6 +28,17 @@ consensus::Member read_member(const json& member) {
           .role = consensus::role_named(member.value("role", "voter")),
           .site = member.value("site", consensus::Place{}.site),
           .is_suspended = is_suspended};
+}
+
+// Release 0.10.0 gives only its advice.
+Remedy remedy_of_old_server(const std::string& advice) {
+  for (const auto& [words, remedy] : {std::pair("Writes wait", Remedy::second_site),
+                                      {"finish the move", Remedy::end_of_move},
+                                      {"force-verified", Remedy::forcing},
+                                      {"larch promote", Remedy::promotion}}) {
+    if (advice.find(words) != std::string::npos) return remedy;
+  }
+  return Remedy::none;
 }
 
 ServerStatus read_status(const Answer& answer) {
@@ -59,6 +68,15 @@ ServerStatus read_status(const Answer& answer) {
   }
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
+  const Term logged = server.last_term >= server.finished_promotion ? server.finished_promotion : Term{};
+  server.membership.promotion = Term{status.value("logged_promotion", logged.value)};
+  server.membership.format = status.value("members_format", kBaseFormat);
+  server.membership.changes = {status.value<uint64_t>("members_changes", 0)};
+  for (const json& epoch : status.value("epochs", json::array()))
+    server.membership.epochs.all.push_back(
+        {epoch.at("number"), epoch.at("cause"), {epoch.at("follows")}, {epoch.at("term")}});
+  server.are_members_committed = status.value("members_committed", false);
+  server.knows_commit = status.value("knows_commit", true);
   server.is_removed = status.value("removed", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);
   server.start = status.value<uint64_t>("start", 0);
@@ -75,6 +93,7 @@ ServerStatus read_status(const Answer& answer) {
   server.commit_index = Index{status.at("commit_index")};
   server.applied_index = Index{status.at("applied_index")};
   server.advice = status.at("advice");
+  server.remedy = status.value("remedy", remedy_of_old_server(server.advice));
   if (server.advice.empty()) server.advice = answer.detour;
   status.at("counters").get_to(server.counters);
   if (const auto expiry = status.find("expiry"); expiry != status.end())
@@ -84,10 +103,8 @@ ServerStatus read_status(const Answer& answer) {
 
 // Empty unless some server advises a command, and that would be accepted.
 std::string way_out_of(const ClusterStatus& cluster) {
-  const auto is_advised = [&](std::string_view words) {
-    return std::ranges::any_of(cluster.servers, [&](const ServerStatus& server) {
-      return server.advice.find(words) != std::string::npos;
-    });
+  const auto is_advised = [&](Remedy remedy) {
+    return std::ranges::count(cluster.servers, remedy, &ServerStatus::remedy) > 0;
   };
   std::vector<wire::ServerAddress> all;
   std::vector<uint64_t> silent;
@@ -96,12 +113,12 @@ std::string way_out_of(const ClusterStatus& cluster) {
     if (!server.reachable) silent.push_back(server.id.value);
   }
   std::string command;
-  if (is_advised("force-verified") && !plan_last_resort(cluster, all).forced.empty()) {
+  if (is_advised(Remedy::forcing) && !plan_last_resort(cluster, all).forced.empty()) {
     command = "member force-verified";
-  } else if (is_advised("larch promote") && is_settled(cluster)) {
+  } else if ((is_advised(Remedy::promotion) || is_advised(Remedy::end_of_move)) && is_settled(cluster)) {
     try {
       const Promotion plan = plan_promotion(cluster, "", "", /*allows_last_resort=*/true);
-      command = fmt::format("promote --site {}{}", plan.site, plan.is_last_resort ? " --last-resort" : "");
+      command = fmt::format("promote --site {}{}", plan.site, plan.needs_word() ? " --last-resort" : "");
     } catch (const std::runtime_error& refusal) {
       return fmt::format("No site can be promoted yet: {}.\n", refusal.what());
     }
@@ -163,9 +180,6 @@ bool has_settled_grantors(const ServerStatus& leader) {
 void read_layout(const json& status, ClusterStatus& cluster) {
   cluster.preferred_site = status.value("preferred_site", "");
   cluster.outlook = status.value("outlook", cluster.outlook);
-  for (const json& epoch : status.value("epochs", json::array()))
-    cluster.epochs.all.push_back(
-        {epoch.at("number"), epoch.at("cause"), {epoch.at("follows")}, {epoch.at("term")}});
   for (const json& member : status.at("members")) {
     const auto server = std::ranges::find(cluster.servers, ServerId{member.at("id")}, &ServerStatus::id);
     if (server == cluster.servers.end()) continue;
@@ -189,22 +203,26 @@ std::string misplacement_of(const ServerStatus& server, const ServerStatus& call
                      caller.id.value, server.id.value, dialled->address);
 }
 
-ClusterStatus summarize(const std::vector<Answer>& answers) {
+ClusterStatus summarize(const std::vector<Answer>& answers, Leading leading) {
   ClusterStatus cluster;
   ServerStatus leader;
   json members;
   const Answer* best_informed = nullptr;
-  std::tuple<Term, bool, Index> best_log;
+  std::tuple<Term, Term, bool, Index> best_log;
   bool best_is_tiebreakers = false;
   for (const Answer& answer : answers) {
     const ServerStatus& server = cluster.servers.emplace_back(read_status(answer));
-    if (const std::tuple log(server.last_term, server.role == "leader", server.last_index);
+    const bool leads = server.role == "leader" || (leading == Leading::is_elected && server.is_waiting());
+    if (const std::tuple log(server.rank().promotion, server.last_term, leads, server.last_index);
         server.reachable && log >= best_log) {
       best_informed = &answer;
       best_log = log;
+      cluster.epochs = server.membership.epochs;
       best_is_tiebreakers = server.membership.is_tiebreaker(server.id);
     }
-    if (server.role != "leader" || server.term < leader.term) continue;
+    if (!leads ||
+        consensus::Rank{server.promotion, server.term} < consensus::Rank{leader.promotion, leader.term})
+      continue;
     leader = server;
     members = json::parse(answer.body).at("members");
   }
@@ -296,20 +314,21 @@ std::string ClusterStatus::to_text() const {
     }
   }
   std::string text = format_table(rows);
-  text += leader ? fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value,
-                               sound_voters(), voters())
-                 : verdict_without_leader(*this);
+  if (leader) {
+    text += fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value, sound_voters(),
+                        voters());
+  }
   for (const ServerStatus& server : servers) {
     if (server.suspended && !server.has_role(consensus::Role::replica))
       text += fmt::format("Server {} was silent for long, and has no vote until it has caught up.\n",
                           server.id.value);
   }
   if (const consensus::Epoch epoch = epochs.current(); epoch.number > 0) {
-    text += fmt::format("Epoch {} began with a {}, after entry {}.\n", epoch.number,
-                        kCauses.at(static_cast<size_t>(epoch.cause)), epoch.follows.value);
+    text += fmt::format("Epoch {} began with a {}, after entry {}.\n", epoch.number, name_of(epoch.cause),
+                        epoch.follows.value);
   }
   if (!outlook.empty()) text += fmt::format("The preferred site is {}.\n", preferred_site);
-  return text + outlook_as_text();
+  return text + (leader ? outlook_as_text() : verdict_without_leader(*this));
 }
 
 std::optional<std::chrono::seconds> ClusterStatus::backed_up() const {

@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "admin/client.h"
-#include "consensus/members/membership.h"
+#include "consensus/raft.h"
+#include "consensus/rank.h"
 #include "usage/board.h"
 
 namespace larch::admin {
@@ -31,7 +32,9 @@ struct ServerStatus {
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;
-  consensus::Membership membership;           // Likewise, with only the members' seats and places.
+  consensus::Membership membership;  // Likewise, without addresses, passwords and marks.
+  bool are_members_committed = false;
+  bool knows_commit = true;
   Term promotion;                             // The latest that it has heard of.
   Term finished_promotion;                    // The latest that it knows to have elected a leader.
   bool is_removed = false;                    // A member has told it so.
@@ -43,9 +46,11 @@ struct ServerStatus {
   Index applied_index;
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.
   std::string advice;           // Or why it is unreachable.
+  consensus::Remedy remedy = consensus::Remedy::none;
   std::map<std::string, uint64_t> counters;
   usage::Expiry expiry;  // Of its own certificate or an agent's, whichever is nearer.
 
+  consensus::Rank rank() const { return {membership.promotion, last_term, last_index}; }  // Of its log.
   bool has_role(consensus::Role wanted) const { return place && place->role == wanted; }
   bool is_fenced() const { return role == "fenced"; }
   bool is_waiting() const { return role == "waiting"; }                 // Elected, but without a site lease.
@@ -81,7 +86,10 @@ struct ClusterStatus {
 // Advice, if `server` answers this tool at one address, and `caller` dials it in vain at another. Else empty.
 std::string misplacement_of(const ServerStatus& server, const ServerStatus& caller);
 
+// Who counts as the leader. One that waits for a second place serves nothing, but gives copies.
+enum class Leading : uint8_t { serves, is_elected };
+
 // From the result of Client::survey.
-ClusterStatus summarize(const std::vector<Answer>& answers);
+ClusterStatus summarize(const std::vector<Answer>& answers, Leading leading = Leading::serves);
 
 }  // namespace larch::admin

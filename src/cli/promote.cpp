@@ -90,13 +90,27 @@ void take_word(const PromoteArguments& given, std::string_view demand) {
     throw std::runtime_error("nothing was changed");
 }
 
+// The leader's order is repeated until it serves.
+void let_go_on_alone(admin::Client& client, const admin::ServerStatus& leader,
+                     const admin::ClusterStatus& cluster) {
+  for (const auto& [server, verb, arguments] : admin::orders_to_go_on_alone(leader, cluster)) {
+    try {
+      server == leader.id ? void(client.ask(server, verb, arguments))
+                          : void(client.call(server, verb, arguments));
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format(
+          "server {} could not be told of the last resort, so switch it off too, and run this again: {}",
+          server.value, error.what()));
+    }
+  }
+}
+
 // Until a leader of that promotion serves.
 ServerId await_service(admin::Client& client, const admin::Promotion& promotion, Term term) {
   const auto serves = [&](const admin::ClusterStatus& cluster) {
     for (const admin::ServerStatus& server : cluster.servers) {
-      if (!promotion.is_last_resort || !server.is_waiting() || server.promotion != term) continue;
-      const auto [leader, verb, arguments] = admin::order_to_go_on_alone(server);
-      client.ask(leader, verb, arguments);
+      if (promotion.is_last_resort && server.is_waiting() && server.promotion == term)
+        let_go_on_alone(client, server, cluster);
     }
     const admin::ServerStatus* leader = cluster.find(cluster.leader);
     return leader != nullptr && leader->promotion >= term &&
@@ -195,7 +209,8 @@ const Subcommands kPromote([](CLI::App& larch) {
   command.add_flag("--yes", given->yes, "Don't ask first");
   command.add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
   command.add_flag("--last-resort", given->last_resort,
-                   "Serve though no second place agrees: your word that the silent servers are off");
+                   "Serve though no second place agrees, or writes are known to be lost: your word that the "
+                   "silent servers are off");
   command.footer("It needs the tiebreaker or the other site to answer. It says what may be lost, and asks.");
 });
 

@@ -52,7 +52,9 @@ bool RaftImpl::is_overfull() const {
 // replicas, so that the layout says where the writes are. With one store left, the arbiter's copy can't be
 // spared.
 void RaftImpl::relieve_arbiters(const Leader& leader) {
-  if (std::ranges::none_of(leader.followers, [](const auto& each) { return each.second.is_overfull; }) ||
+  if (std::ranges::none_of(
+          leader.followers,
+          [](const auto& each) { return each.second.is_overfull && !each.second.is_tiebreaker; }) ||
       are_sound(Enough::to_outlast, leader, log_.membership()))
     return;
   Membership wanted = log_.membership();

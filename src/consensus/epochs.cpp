@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <functional>
+#include <set>
 
 #include "base/check.h"
 #include "base/planted.h"
@@ -13,8 +13,14 @@
 namespace larch::consensus {
 namespace {
 
-constexpr uint32_t kFormatOfCommittedEpochs = 8;
 constexpr unsigned kMostTriesToReachEpoch = 3;
+
+AllReplayed calls_in(const std::vector<Deposit>& deposits) {
+  std::set<Replayed> calls;
+  for (const Deposit& deposit : deposits) calls.insert({deposit.session, deposit.number});
+  if (calls.size() > Replayed::kMost) return std::nullopt;
+  return std::vector(calls.begin(), calls.end());
+}
 
 }  // namespace
 
@@ -24,15 +30,21 @@ Index RaftImpl::known_commit() const {
                    log_.contains(noted) ? noted.index : Index{}});
 }
 
-// Otherwise the best log and the deposits lack nothing, as in any election. A site that is no quorum can't
-// tell whether the other went on without it.
+// If those voters' disks are what they seem, the best log and the deposits do.
+bool RaftImpl::lacks_no_write(const std::vector<ServerId>& sound) const {
+  if (is_fenced())
+    return hold_every_write(log_.membership(), log_.membership_index() <= known_commit(), sound, testimony_);
+  return !are_enough(Enough::to_commit, log_.membership(),
+                     [&](const Member& member) { return std::ranges::count(sound, member.id) == 0; });
+}
+
+// A cut at a commit that was never stored could give up hours of writes.
 bool RaftImpl::must_begin_at_commit(const Tally& tally) const {
-  const auto is_real = [&](const Member& member) {
-    const auto vote = std::ranges::find(tally.votes(), member.id, &Tally::Vote::voter);
-    return vote != tally.votes().end() && vote->trust != Trust::known_bad;
-  };
-  return is_fenced() ? !are_enough(Enough::to_agree, log_.membership(), is_real)
-                     : are_enough(Enough::to_commit, log_.membership(), std::not_fn(is_real));
+  std::vector<ServerId> real;
+  for (const Tally::Vote& vote : tally.votes()) {
+    if (vote.trust != Trust::known_bad) real.push_back(vote.voter);
+  }
+  return knows_commit_ && !lacks_no_write(real);
 }
 
 // Gives the members for the first entry after a promotion, or a forced election, in which the suspended have
@@ -57,15 +69,19 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
   epoch.committed = cuts ? follows.index : std::min(commit_, follows.index - 1);
   LARCH_CHECK(follows.index >= commit_ && epoch.begins_at_commit() == cuts);
   // The election itself has barred every process, so only the poll shows who was verified.
-  const auto was_verified = [&](const Member& member) {
-    return std::ranges::any_of(winner.polled.votes(), [&](const Tally::Vote& polled) {
-      return polled.voter == member.id && polled.trust == Trust::verified &&
-             std::ranges::count(winner.tally.votes(), polled.nonce, &Tally::Vote::nonce) > 0;
-    });
-  };
+  std::vector<ServerId> were_verified;
+  for (const Tally::Vote& polled : winner.polled.votes()) {
+    if (polled.trust == Trust::verified &&
+        std::ranges::count(winner.tally.votes(), polled.nonce, &Tally::Vote::nonce) > 0)
+      were_verified.push_back(polled.voter);
+  }
+  const bool is_proven = is_fenced() ? lacks_no_write(were_verified)
+                                     : hold_every_write(log_.membership(), false, were_verified, {});
   epoch.lost_nothing = {!cuts && next.format >= kFormatOfCommittedEpochs &&
-                        (winner.tally.unanimous(log_.membership()) ||
-                         are_enough(Enough::to_agree, log_.membership(), was_verified))};
+                        (winner.tally.unanimous(log_.membership()) || is_proven)};
+  next.replayed = {};
+  if (!cuts && is_fenced() && !epoch.lost_nothing.value && next.format >= kFormatOfProofs)
+    next.replayed = {calls_in(recover_deposits(winner))};
   if (!cuts) return next;
 
   list_tail({.promotion = promotion(),
@@ -119,7 +135,9 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
                   .committed = known_commit(),
                   .own_epoch = own.current().term,
                   .next_epoch = theirs.term,
-                  .last_term = last_term_held()};
+                  .last_term = last_term_held(),
+                  .keeps_fence = {log_.membership().format >= kFormatOfProofs &&
+                                  (trust_ != Trust::known_bad || writes_.state().keeps_fence)}};
   // A forced election that kept a quorum's log and deposits loses nothing, unless one of those disks was old.
   // A server that has seen that for itself stops, with its disk as it is.
   // Before format 8, the last release may have begun that epoch, and kept a log that lacked writes.
@@ -168,6 +186,8 @@ bool RaftImpl::has_parted_with_lost(ServerId leader, const Append& append) {
   const bool has_missed_one = append.epochs->first_beyond(log_.membership().epochs) != epoch;
   if ((!has_voted || has_missed_one) && !has_reached_start_of(*append.epochs, leader)) return false;
   std::optional<Parting> parting = parting_from(*append.epochs);
+  if (parting && !has_missed_one && parting->kept == epoch.follows && !planted(Bug::list_replayed_calls))
+    parting->replayed = {append.replayed};
   if (parting && (!has_voted || std::max(commit_, writes_.committed()) > parting->kept)) {
     effects_.parting = parting;
     return false;

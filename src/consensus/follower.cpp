@@ -99,9 +99,12 @@ bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
 
 // A copy of the leader's store replaces ours, and no entries are left to compare. Only terms and epochs are.
 bool RaftImpl::copy_may_lose_writes(EntryId their_start, const Epochs& their_epochs) {
+  // What is beyond the commit has been listed, unless the epoch lost nothing.
+  const EntryId held =
+      log_.membership().format >= kFormatOfCommittedEpochs ? log_.id_at(known_commit()) : log_.last();
   if (log_.id_at(commit_).term > their_start.term) {
     effects_.contradicted = commit_;
-  } else if (log_.last().index && their_epochs.was_forced(log_.last().term, their_start.term)) {
+  } else if (held.index && their_epochs.may_have_forced_out(held.index, held.term, their_start.term)) {
     effects_.contradicted = log_.last().index;
     effects_.by_forcing = true;
   }
@@ -161,7 +164,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .is_overfull = is_overfull(),
                                     .grants = writes_.state_synced(),
                                     .missed_no_promotion = missed_no_promotion_,
-                                    .ran_since_serving = ran_since_serving_});
+                                    .ran_since_serving = ran_since_serving_,
+                                    .keeps_fence = writes_.state().keeps_fence});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

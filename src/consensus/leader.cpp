@@ -57,6 +57,8 @@ void RaftImpl::become_leader(Candidate winner) {
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
   LARCH_CHECK(leading() != nullptr && writes_.state().vote == self_);
   const bool has_new_grantors = membership && membership->grantors != log_.membership().grantors;
+  if (membership && membership->format >= kFormatOfProofs)
+    membership->changes = {log_.membership().changes.value + 1};
   const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
   log_.append(entry);
   writes_.append(entry);
@@ -80,7 +82,9 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
 
   Progress& progress = leader->followers.at(message.from);
   if ((progress.nonce && progress.nonce != message.nonce) ||
-      (progress.verified && !admits(message.from, progress.admission))) {
+      (progress.verified
+           ? !admits(message.from, progress.admission)
+           : progress.voucher_entry && !admits(message.from, {term(), progress.voucher_entry}))) {
     // It has restarted, perhaps with another disk, or must be admitted again.
     progress = Progress{.next = progress.next, .probing = true};
     if (std::ranges::count(leader->escrow.keepers, message.from) > 0) close_escrow(*leader);
@@ -110,7 +114,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   if (reply.mismatch) rewind(progress, *reply.mismatch);
 
   progress.ran_since_serving = reply.ran_since_serving;
-  progress.grant.has_lost_data = message.trust == Trust::known_bad;
+  progress.grant.has_lost_data = message.trust == Trust::known_bad && !reply.keeps_fence;
   if (reply.grants) {
     progress.grant.from = std::max(progress.grant.from, Instant(reply.sent));
     progress.grant.is_sure = reply.missed_no_promotion;
@@ -155,8 +159,9 @@ void RaftImpl::advance_commit(Leader& leader) {
   };
   const Membership& membership = log_.membership();
   const Index agreed = held_by(Enough::to_agree);
-  const Index committed =
-      membership.spans_sites() && !planted(Bug::commit_at_one_site) ? held_by(Enough::to_commit) : agreed;
+  const Index committed = std::min(
+      membership.spans_sites() && !planted(Bug::commit_at_one_site) ? held_by(Enough::to_commit) : agreed,
+      held_as_promotions_expect(leader));
   leader.vouched = std::max(leader.vouched,
                             membership.vouchers() < membership.quorum() ? held_by(Enough::to_vouch) : agreed);
   if (committed > commit_ && has_site_lease(leader, now_)) {
@@ -362,8 +367,10 @@ void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress
   if (append.oldest) append.earliest = log_.earliest_position();
   // Nobody gives up writes for a promotion that may yet fail, unless its commit needs that server.
   if (progress.is_fenced &&
-      (log_.membership().is_voter(id) || log_.membership_at(commit_).promotion == promotion()))
+      (log_.membership().is_voter(id) || log_.membership_at(commit_).promotion == promotion())) {
     append.epochs = log_.membership().epochs;
+    append.replayed = log_.membership().replayed.value;
+  }
   append.voucher = voucher_for(leader, id);
   progress.next = progress.next + append.entries.size();
   progress.told_commit = commit_;

@@ -148,6 +148,11 @@ void RaftImpl::finish_changes(Leader& leader) {
     next.leaving.reset();
     return change_to(leader, std::move(next));
   }
+  if (current.replayed.value && std::ranges::none_of(current.members, &Member::is_new)) {
+    Membership next = current;
+    next.replayed = {};
+    return change_to(leader, std::move(next));
+  }
   for (const Member& member : current.members) {
     const std::optional<Member> next = next_step_of(leader, member);
     if (!next) continue;

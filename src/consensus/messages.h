@@ -74,8 +74,9 @@ struct Append {
   Stored stored;                             // To an arbiter, or a server with a flawed store.
   std::optional<SnapshotPosition> earliest;  // With `oldest`, or to a tiebreaker. Not before `previous`.
   std::optional<Epochs> epochs;              // To a fenced server, which is to give up what they have lost.
+  AllReplayed replayed;                      // By the last of those.
   LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest,
-                    epochs)
+                    epochs, replayed)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.
@@ -105,8 +106,10 @@ struct AppendReply {
   bool grants = false;               // Its term is on disk, so this counts towards a site lease.
   bool missed_no_promotion = false;  // As in a Report.
   bool ran_since_serving = false;    // So no promotion has found it off.
+  bool keeps_fence = false;          // As in a HardState.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
-                    store, is_fenced, is_overfull, grants, missed_no_promotion, ran_since_serving)
+                    store, is_fenced, is_overfull, grants, missed_no_promotion, ran_since_serving,
+                    keeps_fence)
 };
 
 // The leader asks the receiver to take over.

@@ -27,14 +27,23 @@ bool RaftImpl::shares_promotion(const Message& message) {
   return false;
 }
 
-void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
+void RaftImpl::promote(Instant now, std::vector<ServerId> heirs, Testimony testimony) {
   if (!is_fenced() || is_heir()) return;
   now_ = now;
+  testimony_ = std::move(testimony);
   writes_.set_forcing({std::move(heirs), promotion()});
   // The old site may have renewed a session just as its own lease ended.
   const Duration site_lease =
       planted(Bug::promote_within_site_lease) ? Duration{} : lengthened_for_drift(options_.site_lease);
   promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + site_lease + options_.promotion_wait;
+}
+
+// It bars itself, so that a leader vouches for it anew, which tells it the members.
+void RaftImpl::withdraw() {
+  if (!std::exchange(missed_no_promotion_, false)) return;
+  raise_roll({.lines = {{self_, {writes_.admission().term, writes_.admission().index + 1}}}});
+  trust_ = Trust::known_bad;
+  writes_.set_state({term(), writes_.state().vote, true});
 }
 
 bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term == promotion(); }

@@ -137,7 +137,14 @@ bool Raft::heed_promotion(Term promotion) {
 
 Term Raft::promotion() const { return impl_->promotion(); }
 
-void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(now, std::move(heirs)); }
+void Raft::promote(Instant now, std::vector<ServerId> heirs, Testimony testimony) {
+  impl_->promote(now, std::move(heirs), std::move(testimony));
+}
+
+bool Raft::withdraw() {
+  impl_->withdraw();
+  return impl_->writes().state_synced();
+}
 
 Change Raft::go_on_alone(Instant now) { return impl_->go_on_alone(now); }
 

@@ -8,6 +8,7 @@
 
 #include "base/invariants.h"
 #include "consensus/log/disk.h"
+#include "consensus/members/takeover.h"
 #include "consensus/messages.h"
 #include "consensus/options.h"
 
@@ -41,6 +42,9 @@ struct Effects {
 // unsafe: too few sound voters would remain.
 enum class Change { ok, pending, not_leader, refused, unsafe };
 
+// What a server's advice comes to, for the tools.
+enum class Remedy : uint8_t { none, second_site, forcing, promotion, end_of_move };
+
 struct Report {
   struct Peer {
     Member member;
@@ -61,7 +65,13 @@ struct Report {
   bool known_bad = false;
   StoreHealth store = StoreHealth::sound;
   std::string advice;  // For an operator; empty if all is well.
+  Remedy remedy = Remedy::none;
   std::vector<Peer> members;
+  uint32_t format = 0;  // These three are the membership's.
+  uint64_t changes = 0;
+  Term logged_promotion;
+  bool are_members_committed = false;
+  bool knows_commit = true;  // A voter of release 0.9.0 stored none.
   std::string preferred_site;
   std::vector<std::string> outlook;
   Epochs epochs;
@@ -215,7 +225,10 @@ class Raft {
   bool heed_promotion(Term promotion);
   Term promotion() const;  // The latest that it has heard of.
   // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
-  void promote(Instant now, std::vector<ServerId> heirs);
+  void promote(Instant now, std::vector<ServerId> heirs, Testimony testimony = {});
+  // A leader is about to go on alone. So until one has vouched for this server again, it agrees to no
+  // promotion. True once that is on disk.
+  bool withdraw();
   // An operator's word that no other site serves. A leader without a site lease then needs none, until a
   // tiebreaker is back. Call again while the answer is `pending`.
   Change go_on_alone(Instant now);

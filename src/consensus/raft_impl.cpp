@@ -58,6 +58,10 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   if (const EntryId noted = disk.hard_state.committed;
       noted.index > commit_ && log_.contains(noted) && !has_seat)
     commit_ = noted.index;
+  const bool has_requests_beyond = log_.bytes_between(known_commit(), log_.last().index) >
+                                   kEntryOverhead * (log_.last().index - known_commit());
+  knows_commit_ = !has_seat || !has_requests_beyond || log_.membership().format >= kFormatOfCommittedEpochs ||
+                  std::max(disk.hard_state.committed.index, writes_.committed()) >= log_.membership_index();
   is_as_formed_ = is_newborn() && term() == log_.last().term && !disk.hard_state.vote;
 }
 
@@ -143,9 +147,12 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
-  if (own_seat() == nullptr && !is_arbiter_) keep_commit();
+  if (own_seat() == nullptr && !is_arbiter_ && knows_commit_) keep_commit();
   writes_.keep_removal(is_removed_);
-  if (writes_.has_new_entries()) writes_.keep_commit(log_.id_at(known_commit()));  // It shares their sync.
+  if (writes_.has_new_entries()) {
+    writes_.keep_commit(log_.id_at(known_commit()));  // It shares their sync.
+    knows_commit_ = true;
+  }
   LARCH_CHECK(log_.start().index <= delivered_ && delivered_ <= commit_ && commit_ <= log_.last().index);
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());

@@ -148,7 +148,8 @@ class RaftImpl {
 
   // promotion.cpp
   void heed_promotion(Term promotion);
-  void promote(Instant now, std::vector<ServerId> heirs);
+  void promote(Instant now, std::vector<ServerId> heirs, Testimony testimony);
+  void withdraw();
   std::optional<Dismissal> dismissal_of(ServerId id) const;
   std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
   Term promotion() const { return writes_.state().promotion; }
@@ -275,6 +276,7 @@ class RaftImpl {
 
   // epochs.cpp
   Index known_commit() const;
+  bool lacks_no_write(const std::vector<ServerId>& sound) const;
   bool must_begin_at_commit(const Tally& tally) const;
   std::optional<Membership> begin_epoch(const Candidate& winner);
   void list_tail(const Parting& parting, std::vector<Deposit> deposits);
@@ -294,6 +296,7 @@ class RaftImpl {
   bool may_vouch_for(const Leader& leader, ServerId id) const;
   Grantors wanted_grantors(const Leader& leader) const;
   bool change_grantors(Leader& leader);
+  Index held_as_promotions_expect(const Leader& leader) const;
   void tell_tiebreaker(const Leader& leader, ServerId id, Progress& progress);
   void follow_as_tiebreaker(const Message& message, const Append& append, Follower& follower);
 
@@ -403,7 +406,12 @@ class RaftImpl {
 
   // report.cpp
   std::string role_name(Instant now) const;
-  std::string advice(Instant now) const;
+  struct Advice {
+    std::string words;
+    Remedy remedy = Remedy::none;
+  };
+  Advice advice(Instant now) const;
+  Advice advice_without_leader(Instant now) const;
 
   const ServerId self_;
   const Options options_;
@@ -430,6 +438,7 @@ class RaftImpl {
   bool is_removed_ = false;           // By a Dismissal.
   Term parted_in_;                    // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
+  Testimony testimony_;  // For the promotion that this server is an heir of.
   Instant paused_at_ = kLongAgo;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
@@ -442,6 +451,7 @@ class RaftImpl {
   Instant tries_the_silent_from_ = kLongAgo;
 
   Index commit_;
+  bool knows_commit_ = true;  // As in a Report.
   Instant commit_kept_at_ = kLongAgo;
   Index delivered_;
   Stored stored_;  // By the leader's last word.

@@ -14,8 +14,8 @@
 // 4. Grantors change in two entries. The former ones are needed too until they have stored the first, so a
 //    promotion that goes by them hears of the change.
 // 5. Without grantors, a promotion fences the old site's servers, or finds them off. So a leader needs a
-// server
-//    that has run ever since a leader served, or else one answer from half of every standby.
+//    server that has run ever since a leader served, or else one answer from half of every standby.
+// 6. Before the last resort drops the grantors, every third place that answers withdraws its word.
 namespace larch::consensus {
 
 // Counts only those that have the log up to `through`.
@@ -127,6 +127,30 @@ bool RaftImpl::change_grantors(Leader& leader) {
   return true;
 }
 
+// Heirs keep their whole log if every commit needed one of them, by the last members that they or the third
+// place know. So commits go by the earlier members too, until the grantors have stored the latest.
+Index RaftImpl::held_as_promotions_expect(const Leader& leader) const {
+  const Membership& latest = log_.membership();
+  const auto have_stored_it = [&](const Grantors& grantors) {
+    return granted_by(grantors, leader, log_.membership_index()) != kLongAgo;
+  };
+  Index held = log_.last().index;
+  if (log_.membership_index() <= commit_ || planted(Bug::commit_alone_unheard) ||
+      (have_stored_it(latest.grantors.value) && have_stored_it(latest.former_grantors.value)))
+    return held;
+  const auto held_by = [&](const Member& member) {
+    if (member.id == self_) return verified() ? synced() : Index{};
+    const auto found = leader.followers.find(member.id);
+    return found != leader.followers.end() ? found->second.counted : Index{};
+  };
+  for (const Membership* earlier : log_.memberships_from(commit_)) {
+    if (earlier->format >= kFormatOfProofs && earlier->promotion == latest.promotion &&
+        earlier->spans_sites())
+      held = std::min(held, reached_by(Enough::to_commit, *earlier, Index{}, held_by));
+  }
+  return held < leader.term_start ? Index{} : held;
+}
+
 // The grantors return by themselves, as each answers again.
 Change RaftImpl::go_on_alone(Instant now) {
   now_ = now;
@@ -151,7 +175,7 @@ void RaftImpl::tell_tiebreaker(const Leader& leader, ServerId id, Progress& prog
   const Index needed = std::max({leader.term_start, log_.membership_index(), progress.voucher_entry});
   if (progress.accepted < needed && leader.agreed >= needed)
     append.earliest = log_.position_at(leader.agreed);
-  append.voucher = voucher_for(leader, id);
+  if (progress.accepted >= needed || append.earliest) append.voucher = voucher_for(leader, id);
   due(progress.heartbeat_due = now_ + options_.heartbeat);
   send(id, std::move(append));
 }

@@ -74,6 +74,9 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const Caller caller{attachment, request.route};
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
+  if (session == nullptr && tables_.sessions.is_of_lost_history(request.session.id))
+    return refuse(
+        Result::failure(Status::expired, "a promotion, forced election or restore has lost the session"));
   if (session == nullptr) return refuse(Result::failure(Status::unknown_session, "no such session"));
   // What a deposit confirms may have been heard in a history that this one has lost. A
   // request with no number is the leader's own, and only confirms.

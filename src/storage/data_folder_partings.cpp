@@ -88,6 +88,8 @@ void DataFolder::give_up(const consensus::Parting& parting) {
     }
     set_aside(folder_, {old});
     start_empty(parting.promotion);
+    recovered_.hard_state.keeps_fence = parting.keeps_fence.value;
+    fence(parting.promotion);
   } else {
     const std::array cut{cut_for(parting, recovered_, log_->read(parting.kept, parting.kept))};
     const uint64_t origin = this->origin();

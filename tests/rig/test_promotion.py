@@ -192,7 +192,8 @@ def test_the_old_site_can_serve_again_if_the_promoted_one_burns_just_after_a_lis
 
     assert f"move server {first.id}'s list" in refusal(bed, "promote", "--yes", "--site", "main")
     lists_of(first)[0].unlink()
-    assert "may be back" in bed.admin("promote", "--yes", "--site", "main").stdout
+    assert "through a promotion" in refusal(bed, "promote", "--yes", "--site", "main")
+    assert "may be back" in bed.admin("promote", "--yes", "--site", "main", "--last-resort").stdout
     ward.await_orders()
     assert not ward.lost() & old_sites_orders
 
@@ -232,7 +233,7 @@ def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_old_one_r
     listed = orders_in("".join(ward.lists()))
     for server in ward.main:
         lists_of(server)[0].unlink()
-    bed.admin("promote", "--yes", "--site", "main")
+    bed.admin("promote", "--yes", "--site", "main", "--last-resort")
     unlisted = (ward.lost() & old_sites_orders) - listed
     assert not unlisted, f"{len(unlisted)} orders are lost, and not listed"
 
@@ -290,21 +291,23 @@ def test_a_list_is_whole_after_a_start_on_a_disk_that_is_nearly_full(ward):
     assert "\nset ^DOSE=1" in text and "INCOMPLETE" not in text
 
 
-def test_promoted_voters_list_what_they_give_up_without_the_old_site(tmp_path_factory):
+@pytest.mark.parametrize("agrees", [False, True])
+def test_promoted_voters_lose_nothing_if_the_tiebreaker_agrees_and_else_list_it(tmp_path_factory, agrees):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv|t") as ward:
         bed = ward.bed
         wait_for(lambda: any(server["counters"]["deposits_total"] for server in bed.status()["servers"][3:]))
         with bed.proxies.cut(both_ways(ward.main, ward.standby)):
             wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:5]))
-            cut_power(ward.main)
-            bed.admin("promote", "--yes", "--site", "standby")
+            cut_power(ward.main + ([] if agrees else [ward.tiebreaker]))
+            said = bed.admin("promote", "--yes", "--site", "standby", *([] if agrees else ["--last-resort"]))
+            assert ("none is lost" in said.stdout) == agrees
             ward.await_orders(bed.agents[1])
             # Whatever was acknowledged had reached this site.
             listed = orders_in("".join(ward.lists()))
             assert ward.lost() == listed & set(ward.acknowledged)
             with client().connect(bed.agents[1].socket) as db:
-                assert listed and all(db.get(("ORD", order)) is None for order in listed)
-        start(ward.main)
+                assert bool(listed) != agrees and all(db.get(("ORD", order)) is None for order in listed)
+        start(ward.main + ([] if agrees else [ward.tiebreaker]))
         ward.check_old_site_is_the_standby()
 
 

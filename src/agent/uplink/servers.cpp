@@ -21,6 +21,10 @@ constexpr Duration kDirectoryPatience = 10s;
 constexpr Duration kAnotherSite = 10ms;   // Of round trip. A smaller difference may be noise.
 constexpr Duration kAstrayPatience = 2s;  // Well beyond an election.
 
+consensus::Rank rank_of(const wire::Directory& directory) {
+  return {directory.promoted.term, directory.term};
+}
+
 }  // namespace
 
 Servers::Servers(wire::Transport& transport, const std::vector<wire::ServerAddress>& configured,
@@ -138,7 +142,7 @@ std::optional<Way> Servers::best_way() const {
   std::vector<Way> silent;
   for (const Link& link : links_) {
     if (!link.directory) continue;
-    const Way way{link.connection, newest->term, newest->leader, link.directory->self};
+    const Way way{link.connection, newest->term, newest->leader, link.directory->self, newest->promoted.term};
     if (way.direct()) {
       // The leader's own word may be on its way. Or this is a process that was left behind, and it refuses.
       if (is_in_step(link) || (!direct && !link.refused)) direct = way;
@@ -196,7 +200,7 @@ Servers::Link* Servers::find(wire::ConnectionId connection) {
 
 const wire::Directory* Servers::newest_directory() const {
   const auto rank = [](const wire::Directory& directory) {
-    return std::pair(directory.term, directory.self == directory.leader);
+    return std::pair(rank_of(directory), directory.self == directory.leader);
   };
   const wire::Directory* newest = nullptr;
   for (const Link& link : links_) {
@@ -220,7 +224,7 @@ std::vector<wire::ServerAddress> Servers::named(
 }
 
 bool Servers::is_in_step(const Link& link) const {
-  return link.directory && link.directory->leader && link.directory->term == newest_directory()->term;
+  return link.directory && link.directory->leader && rank_of(*link.directory) == rank_of(*newest_directory());
 }
 
 // A connection outlives the truth of the name that was dialled. So if a member's link stays out of step, its
@@ -270,11 +274,11 @@ void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
   });
   // The list may be a hung server's. So it overrules no server of a later term, nor of its own unless it
   // leads.
-  const Term list_term = is_sure ? newest_directory()->term : Term{};
+  const consensus::Rank of_list = is_sure ? rank_of(*newest_directory()) : consensus::Rank{};
   const bool is_leaders = is_sure && newest_directory()->self == newest_directory()->leader;
   const auto may_know_better = [&](const Link& link) {
     return link.directory &&
-           (is_leaders ? link.directory->term > list_term : link.directory->term >= list_term);
+           (is_leaders ? rank_of(*link.directory) > of_list : rank_of(*link.directory) >= of_list);
   };
   std::erase_if(links_, [&](const Link& link) {
     const bool keep = link.configured || !is_sure || may_know_better(link) ||

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "consensus/rank.h"
 #include "wire/transport.h"
 
 namespace larch::agent {
@@ -15,7 +16,9 @@ struct Way {
   Term term;
   ServerId leader;
   ServerId through;  // The leader itself, or a follower that passes messages on.
+  Term promotion;
 
+  consensus::Rank rank() const { return {promotion, term}; }
   bool direct() const { return through == leader; }
 };
 

@@ -45,7 +45,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   if (auto* directory = std::get_if<wire::Directory>(&message)) {
     servers_.on_directory(connection, std::move(*directory));
     const std::optional<Way> best = servers_.best_way();
-    if (way_ && best && (best->term > way_->term || (best->direct() && !way_->direct()))) leave(now);
+    if (way_ && best && (best->rank() > way_->rank() || (best->direct() && !way_->direct()))) leave(now);
     attach_at_ = now + wait_before_detour();
     attach_backoff_.reset();
     return;

@@ -17,6 +17,7 @@ WriteBatch formation(const Membership& founders) {
 WriteBatch cut_for(const Parting& parting, const Recovered& disk, std::vector<Entry> last_kept) {
   WriteBatch cut{.hard_state = disk.hard_state, .deposits = Deposits{disk.deposits.last}};
   cut.hard_state->promotion = std::max(disk.hard_state.promotion, parting.promotion);
+  cut.hard_state->keeps_fence = parting.keeps_fence.value;
   if (disk.last() <= parting.kept) return cut;
   cut.hard_state->known_bad = true;
   if (last_kept.empty()) cut.restart_after = disk.start;

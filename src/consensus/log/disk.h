@@ -59,13 +59,14 @@ struct Entry {
 struct HardState {
   Term term;
   ServerId vote;
-  bool known_bad = false;   // This disk lost data and has not caught up since.
-  EntryId committed;        // As far as the server knew.
-  Term promotion;           // The latest that this server has heard of.
-  Term unused;              // Formats 6 and 7 may have one.
-  bool is_removed = false;  // As in Raft's Report.
+  bool known_bad = false;    // This disk lost data and has not caught up since.
+  EntryId committed;         // As far as the server knew.
+  Term promotion;            // The latest that this server has heard of.
+  Term unused;               // Formats 6 and 7 may have one.
+  bool is_removed = false;   // As in Raft's Report.
+  bool keeps_fence = false;  // It is known_bad only for the entries that it has given up. From format 9.
   LARCH_FIELDS(term, vote, known_bad)
-  LARCH_ADDED_FIELDS(committed.index, committed.term, promotion, unused, is_removed)
+  LARCH_ADDED_FIELDS(committed.index, committed.term, promotion, unused, is_removed, keeps_fence)
   bool operator==(const HardState&) const = default;
 };
 
@@ -136,9 +137,11 @@ struct Parting {
   bool is_removed = false;  // The server is no member.
   Term own_epoch;           // These two name, by their terms, the server's epoch and the one that it lacks.
   Term next_epoch;
-  Term last_term;  // Of its entries and deposits.
+  Term last_term;                    // Of its entries and deposits.
+  Since<9, bool> keeps_fence{};      // As in a HardState, once it has parted.
+  Since<9, AllReplayed> replayed{};  // If known, that history has none of its later writes but these.
   LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, committed, unused_leader,
-                    unused_address, is_removed, own_epoch, next_epoch, last_term)
+                    unused_address, is_removed, own_epoch, next_epoch, last_term, keeps_fence, replayed)
 
   Term term() const { return forced ? forced : promotion; }
   std::string_view cause() const { return forced ? "forced election" : "promotion"; }

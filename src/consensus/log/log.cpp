@@ -83,6 +83,13 @@ void Log::copy(Index first, Index last, std::vector<Entry>& into) const {
   }
 }
 
+std::vector<const Membership*> Log::memberships_from(Index index) const {
+  std::vector<const Membership*> all{&membership_at(index)};
+  for (auto later = memberships_.upper_bound(index); later != memberships_.end(); ++later)
+    all.push_back(&later->second);
+  return all;
+}
+
 const Membership& Log::membership_at(Index index) const {
   const auto after = memberships_.upper_bound(index);
   LARCH_CHECK(after != memberships_.begin());

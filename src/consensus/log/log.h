@@ -43,6 +43,8 @@ class Log {
   const Membership& membership() const { return memberships_.rbegin()->second; }
   Index membership_index() const { return memberships_.rbegin()->first; }
   const Membership& membership_at(Index index) const;
+  // That one, and every later one.
+  std::vector<const Membership*> memberships_from(Index index) const;
   SnapshotPosition position_at(Index index) const { return {index, id_at(index).term, membership_at(index)}; }
   SnapshotPosition earliest_position() const {
     return position_at(std::max(start_.index, memberships_.begin()->first));

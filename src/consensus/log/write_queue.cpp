@@ -22,6 +22,7 @@ void WriteQueue::set_state(const HardState& state) {
   state_.term = state.term;
   state_.vote = state.vote;
   state_.known_bad = state.known_bad;
+  state_.keeps_fence = state_.keeps_fence && state.known_bad;
   open().hard_state = state_;
   state_sequence_ = last_sequence_;
 }

@@ -2,11 +2,14 @@
 
 #include <chrono>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/id.h"
 
 namespace larch::consensus {
+
+inline constexpr uint32_t kFormatOfCommittedEpochs = 8;
 
 // Begins where an operator had the cluster go on from a log that may lack acknowledged writes.
 struct Epoch {
@@ -27,6 +30,18 @@ struct Epoch {
   bool begins_at_commit() const { return follows && committed == follows; }
 };
 constexpr Epoch::Cause last_value(Epoch::Cause /*tag*/) { return Epoch::Cause::promotion; }
+std::string_view name_of(Epoch::Cause cause);
+
+// A deposit that an epoch's first entry has replayed.
+struct Replayed {
+  static constexpr size_t kMost = 512;  // Every bookmark has them, for a while.
+
+  SessionId session;
+  RequestNumber number;
+  LARCH_FIELDS(session, number)
+  auto operator<=>(const Replayed&) const = default;
+};
+using AllReplayed = std::optional<std::vector<Replayed>>;  // In order. None if they are not known.
 
 // The latest, oldest first.
 struct Epochs {
@@ -42,8 +57,8 @@ struct Epochs {
   Epoch& begin(Epoch::Cause cause, Index follows, Term term, std::chrono::sys_seconds time);
   // Whether a log of this cluster that ends in term `earlier` may have entries that were lost by `later`.
   bool may_have_lost(Term earlier, Term later) const;
-  bool was_forced(Term earlier, Term later) const;  // The same, leaving promotions aside.
-  bool has_between(Epoch::Cause cause, Term earlier, Term later) const;
+  // Whether a forced election up to term `later` may have lost that committed entry.
+  bool may_have_forced_out(Index index, Term term, Term later) const;
 };
 
 // A forced term must be one that no missing server has reached. So it counts the microseconds since this day

@@ -84,6 +84,9 @@ struct Membership {
   uint32_t first_format = 0;             // How far beyond kBaseFormat the cluster was formed.
   Since<8, Grantors> grantors{};         // The leader makes them follow the members.
   Since<8, Grantors> former_grantors{};  // A leader needs these too, until they have heard of the change.
+  Since<9, uint64_t> changes{};          // Counts the entries that have had a membership.
+  // By a promotion that kept a whole log, until every server has made its list.
+  Since<9, AllReplayed> replayed{};
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
@@ -93,7 +96,7 @@ struct Membership {
   struct Rest {
     Self& self;
     LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format, self.promotion,
-                      self.first_format, self.grantors, self.former_grantors)
+                      self.first_format, self.grantors, self.former_grantors, self.changes, self.replayed)
   };
   template <class Self>
   static void visit_fields(Self& self, auto visit) {

@@ -61,7 +61,7 @@ Fetch::Fetch(storage::DataFolder& folder, const consensus::FetchSnapshot& wanted
 }
 
 void Fetch::look_around() {
-  cluster_ = admin::summarize(client_.survey());
+  cluster_ = admin::summarize(client_.survey(), admin::Leading::is_elected);
   // A server can't stand during a fetch, and it may have to. The next fetch goes on where this one was.
   if (!cluster_.leader) throw std::runtime_error("no leader answers");
   if (!is_in_a_hurry()) return;

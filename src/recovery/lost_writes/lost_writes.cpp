@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <set>
 
 #include "admin/times.h"
 #include "base/log.h"
@@ -72,11 +73,12 @@ class List {
         unfinished_(storage::Path(path_).replace_extension("unfinished")),
         file_(unfinished_, O_WRONLY | O_CREAT | O_TRUNC),
         cause_(parting.cause()),
-        committed_(committed) {
+        committed_(committed),
+        replayed_(parting.replayed.value.value_or(std::vector<consensus::Replayed>())) {
     put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
                     folder.server().value, cause_, parting.epoch));
     put(ListBasis{{last, parting.last_term}, parting.own_epoch, parting.next_epoch}.to_line());
-    if (!parting.is_exact) put(std::string(kMayHaveSurvived));
+    if (!parting.is_exact && !parting.replayed.value) put(std::string(kMayHaveSurvived));
   }
   // Unless it has been renamed, it is of no use, and may have filled the disk.
   ~List() {
@@ -95,6 +97,16 @@ class List {
       put(change.what);
       ++writes_;
     });
+  }
+  // For an entry that has just been applied. The other history skipped a replayed call that followed a gap.
+  void add_unless_replayed(const feed::Piece& piece, const std::vector<state::Input>& inputs) {
+    const uint64_t position = piece.through.place.input - 1;
+    const wire::Request* request = position < inputs.size() ? request_in(inputs[position]) : nullptr;
+    if (request != nullptr && !have_lost_a_call_.contains(piece.session) &&
+        std::ranges::binary_search(replayed_, consensus::Replayed{piece.session, request->number}))
+      return;
+    have_lost_a_call_.insert(piece.session);
+    add(piece);
   }
   void add_gap(Index after, Index through) {
     put(
@@ -184,6 +196,8 @@ class List {
   storage::File file_;
   const std::string_view cause_;
   const Index committed_;
+  const std::vector<consensus::Replayed> replayed_;
+  std::set<SessionId> have_lost_a_call_;
   std::string unwritten_;
   std::string last_action_;
   feed::Place transaction_;
@@ -234,17 +248,22 @@ std::shared_ptr<const state::Standing> list_unstored(storage::DataFolder& folder
   state::Machine machine(store);
   const server::Options options;
   server::Applier applier(store, machine, options);
+  std::vector<state::Input> inputs;
+  const auto apply = [&](const consensus::Entry& entry) {
+    if (entry.index > after) inputs = server::contents_of(entry).inputs;
+    applier.apply({entry});
+  };
   machine.record_changes([&](feed::Batch&& batch) {
     if (batch.last <= after) return;
     batch.for_each_piece([&](const feed::Piece& piece) {
-      if (piece.through.place.entry > after) list.add(piece);
+      if (piece.through.place.entry > after) list.add_unless_replayed(piece, inputs);
     });
   });
   for_each_entry(folder, applier.position().index, last, [&](const consensus::Entry& entry) {
-    if (entry.index == applier.position().index + 1) applier.apply({entry});
+    if (entry.index == applier.position().index + 1) apply(entry);
   });
   if (applier.position().index < last) list.add_gap(std::max(after, applier.position().index), last);
-  if (deposits) applier.apply({{applier.position().index + 1, deposits->term, deposits->payload}});
+  if (deposits) apply({applier.position().index + 1, deposits->term, deposits->payload});
   return machine.standing();
 }
 
@@ -273,8 +292,9 @@ std::optional<Index> listed_after(const storage::DataFolder& folder) {
   return listed->after;
 }
 
-void write_list(storage::DataFolder& folder, const consensus::Parting& parting) {
+void write_list(storage::DataFolder& folder, consensus::Parting parting) {
   const consensus::Recovered& disk = folder.recovered();
+  if (folder.has_lost_store() || disk.store.index > parting.kept) parting.replayed = {};  // It can't replay.
   const std::optional<Index> listed = listed_after(folder);
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
   List list(folder, parting, std::max(parting.committed, disk.store.index), last);

@@ -130,7 +130,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);
   upgrades_.check_call(connection, verb);
-  if (verb == "force_verified" || verb == "fence" || verb == "promote" || verb == "go_on_alone") {
+  if (verb == "force_verified" || verb == "fence" || verb == "promote" || verb == "withdraw" ||
+      verb == "go_on_alone") {
     serve_without_leader(now, connection, call, leader);
     return kDone;
   }
@@ -163,6 +164,8 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
   } else if (call.verb == "promote") {
     promote(now, raft_, arguments);
     record(fmt::format("promote server {}", raft_.self().value));
+  } else if (call.verb == "withdraw") {
+    withdraw(raft_);
   } else if (call.verb == "go_on_alone") {
     record("let this site serve alone, as the last resort");
     go_on_alone(now, raft_, arguments);

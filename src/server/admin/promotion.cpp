@@ -39,7 +39,15 @@ void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments
   if (std::set(forcing.present.begin(), forcing.present.end()).size() < 2 || raft.is_arbiter() ||
       std::ranges::count(forcing.present, raft.self()) == 0)
     throw Error(Status::invalid, "a promotion needs this server's store, and another's");
-  raft.promote(now, std::move(forcing.present));
+  consensus::Testimony testimony{arguments.value("knows_no_change", false)};
+  for (const uint64_t id : arguments.value("not_ahead", std::vector<uint64_t>()))
+    testimony.not_ahead.push_back({id});
+  raft.promote(now, std::move(forcing.present), std::move(testimony));
+}
+
+void withdraw(consensus::Raft& raft) {
+  if (!raft.is_arbiter() || raft.is_leader()) throw Error(Status::invalid, "it leads, or is no third place");
+  if (!raft.withdraw()) throw Error(Status::retry, "that is not yet on its disk");
 }
 
 void go_on_alone(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {

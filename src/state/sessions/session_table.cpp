@@ -11,6 +11,8 @@
 namespace larch::state {
 namespace {
 
+constexpr size_t kMostEpochs = 16;
+
 constexpr size_t kBusyBytes = sizeof(Session) - sizeof(wire::Owner);
 
 struct ReplyKey {
@@ -107,7 +109,6 @@ void SessionTable::await_date() {
 }
 
 void SessionTable::note_last_calls(Index entry) {
-  constexpr size_t kMostEpochs = 16;
   LastCalls calls{counters_.last_id};
   for (const auto& [id, session] : sessions_) {
     const Session::Progress& progress = session->progress;
@@ -124,7 +125,17 @@ void SessionTable::note_last_calls(Index entry) {
     ledger_.erase(Table::last_calls, last_calls_.extract(last_calls_.begin()).value());
 }
 
+bool SessionTable::is_of_lost_history(SessionId id) const {
+  if (ledger_.format() < kFormat9) return false;
+  return (counters_.awaits_date && id > counters_.last_id) ||
+         std::ranges::any_of(counters_.skipped,
+                             [id](const Skipped& ids) { return ids.after < id && id <= ids.through; });
+}
+
 void SessionTable::use_ids_through(SessionId id) {
+  std::vector<Skipped>& skipped = counters_.skipped;
+  if (ledger_.format() >= kFormat9 && id > counters_.last_id) skipped.push_back({counters_.last_id, id});
+  if (skipped.size() > kMostEpochs) skipped.erase(skipped.begin());
   counters_.last_id = std::max(counters_.last_id, id);
   counters_.awaits_date = counters_.has_only_that_date = false;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);

@@ -99,6 +99,7 @@ class SessionTable {
   bool awaits_date() const { return counters_.awaits_date; }
   bool has_only_that_date() const { return counters_.has_only_that_date; }
   void use_ids_through(SessionId id);
+  bool is_of_lost_history(SessionId id) const;  // So none of its calls has applied here.
   // At an entry that begins an epoch. Only the latest few are kept.
   void note_last_calls(Index entry);
   Session& open(const wire::Open& open, ClusterTime now);
@@ -138,13 +139,20 @@ class SessionTable {
   void check_invariants() const;
 
  private:
+  struct Skipped {
+    SessionId after;
+    SessionId through;
+    LARCH_FIELDS(after, through)
+    bool operator==(const Skipped&) const = default;
+  };
   struct Counters {
     SessionId last_id;
     uint64_t expiries = 0;
     bool awaits_date = false;
     bool has_only_that_date = false;  // A restore by 0.9.0 has already leapt to its certificates' date.
+    std::vector<Skipped> skipped;     // By the latest epochs. From format 9.
     LARCH_FIELDS(last_id, expiries)
-    LARCH_ADDED_FIELDS(awaits_date, has_only_that_date)
+    LARCH_ADDED_FIELDS(awaits_date, has_only_that_date, skipped)
   };
   using EndedQueue = absl::btree_set<std::pair<ClusterTime, SessionId>>;
 

@@ -38,7 +38,7 @@ def test_lost_changes_of_rights_and_members_are_listed_and_kept_ones_are_not(mak
     for server in standby:
         server.start()
     wait_for(lambda: all(each["reachable"] for each in cluster.status()["servers"][3:]), what="the standby")
-    cluster.admin("promote", "--yes")
+    cluster.admin("promote", "--yes", "--last-resort")  # The tiebreaker knows of the change of members.
 
     for server in main:
         server.start()

@@ -88,7 +88,8 @@ def test_a_promotion_is_rehearsed_on_one_machine(make_cluster):
         assert "nothing was changed" in refusal(cluster, "promote", "--yes")
         cluster.servers[number].start()
         wait_for(lambda: cluster.status()["servers"][number - 1]["reachable"])
-    said = cluster.admin("promote", "--yes").stdout
+    assert "half of this site's disks are lost" in refusal(cluster, "promote", "--yes")
+    said = cluster.admin("promote", "--yes", "--last-resort").stdout
     assert "server 4 leads, at site standby" in said
     assert cluster.client("get", "^N") == "1"
     cluster.stop()

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/promotion_story.h"
-#include "support/known_issue.h"
 #include "tree/zwr.h"
 
 // No copy is passed over or given up until another server holds it, or it is listed.
@@ -42,6 +41,7 @@ class LastCopy : public PromotionStory {
   }
   void promote_the_second_site() {
     lose("main");
+    allows_last_resort_ = true;  // The tiebreaker may know that the main site went on alone.
     ASSERT_TRUE(promote("standby"));
     world().network().mend_all();
     revive("main");
@@ -107,7 +107,7 @@ class LastCopy : public PromotionStory {
     run(100ms);
     split_servers();
     cut_off("standby", agent(0));
-    cut_off_tiebreaker("main");  // It would carry the entries while the voters become replicas.
+    cut_off_tiebreaker("standby");  // It would carry the entries while the voters become replicas.
     is_free_at_first ? book(rival) : cancel_booking(rival);
     run(30ms);
     Key booking = book(clerk);
@@ -115,6 +115,8 @@ class LastCopy : public PromotionStory {
     make_replicas_of_the_second_site();
     EXPECT_EQ(succeeds(clerk, 20s), !is_free_at_first);
     run(1s);
+    lose("main");
+    world().network().mend_all();
     promote_the_second_site();
     return booking;
   }
@@ -140,6 +142,7 @@ class LastCopy : public PromotionStory {
     run(3s);
     lose("main");
     for (const uint64_t id : {1, 2, 3}) server(id).folder().log.kept.clear();
+    allows_last_resort_ = true;
   }
   bool elects_at_main_site() {
     const auto leads = [this](uint64_t id) { return server(id).running() && server(id).raft().is_leader(); };
@@ -269,7 +272,8 @@ TEST_P(LastCopy, APlainYesPassesNoMajorityThatWentOnAlone) {
   go_on_without_the_second_site();
   lose("main");
   revive("standby");
-  expect_broken(!promote("standby"));  // Its disks are as after a power cut at both sites.
+  EXPECT_FALSE(promote("standby"));  // Its disks are as after a power cut at both sites.
+  EXPECT_THAT(refusal_, HasSubstr("through a change of members"));
 }
 
 TEST_P(LastCopy, ReplicasOnDisksFromWhenTheyVotedElectNobody) {
@@ -380,7 +384,9 @@ TEST_P(LastCopy, ARefusedBookingIsNotReplayedFromItsDeposit) {
 }
 
 TEST_P(LastCopy, TheHeirsListWhatTheyGiveUpThoughTheOldSiteNeverReturns) {
-  begin(laid_out("vvv|vv|t"));
+  sim::Setup setup = laid_out("vvv|vv|t");
+  setup.format = consensus::kFormatOfProofs - 1;  // Or they would give up nothing.
+  begin(setup);
   hand_the_lead_to(1);
   Writer& writer = write_until_escrow_is_open();
   write(writer);

@@ -211,8 +211,9 @@ bool PromotionStory::passes_check_once_fenced(Term promotion) {
 }
 
 void PromotionStory::let_leaders_go_on_alone() {
-  for (const admin::ServerStatus& each : status().servers) {
-    if (each.is_waiting()) give({admin::order_to_go_on_alone(each)});
+  const admin::ClusterStatus cluster = status();
+  for (const admin::ServerStatus& each : cluster.servers) {
+    if (each.is_waiting()) give(admin::orders_to_go_on_alone(each, cluster));
   }
 }
 
@@ -230,6 +231,7 @@ bool PromotionStory::give(const Orders& orders) {
     try {
       if (order->verb == "fence") server::fence(to.raft(), arguments);
       if (order->verb == "promote") server::promote(to.now(), to.raft(), arguments);
+      if (order->verb == "withdraw") server::withdraw(to.raft());
       if (order->verb == "go_on_alone") server::go_on_alone(to.now(), to.raft(), arguments);
     } catch (const Error& error) {
       status = error.status();
@@ -256,6 +258,23 @@ bool PromotionStory::promote(const std::string& site) {
     if (plans_.rbegin()->second.is_last_resort) let_leaders_go_on_alone();
   }
   return false;
+}
+
+bool PromotionStory::force() {
+  run(3s);
+  const admin::ClusterStatus cluster = status();
+  std::vector<wire::ServerAddress> listed;
+  for (const admin::ServerStatus& each : cluster.servers) listed.push_back({each.id, each.address});
+  const admin::LastResort planned = admin::plan_last_resort(cluster, listed);
+  refusal_ = planned.account;
+  const Term term = admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now());
+  for (const ServerId id : planned.forced) {
+    world().server(id).raft().force({planned.forced, term});
+    world().server(id).request_poll();
+  }
+  const auto is_elected = [term](ServerProcess& each) { return each.leads() && each.raft().term() >= term; };
+  return !planned.forced.empty() &&
+         run_until([&] { return std::ranges::any_of(world().servers(), is_elected); }, 10s);
 }
 
 std::set<Key> PromotionStory::kept() {
@@ -291,6 +310,15 @@ bool PromotionStory::is_whole() {
       });
 }
 
+// Each promotion that the serving history went through told the operator so.
+bool PromotionStory::was_to_lose_nothing() {
+  const std::vector<consensus::Epoch>& epochs = leader().raft().membership().epochs.all;
+  const auto promised = [&](const consensus::Epoch& epoch) {
+    return plans_.contains(epoch.term) && plans_.at(epoch.term).testimony != consensus::Testimony{};
+  };
+  return std::ranges::all_of(epochs, promised);
+}
+
 void PromotionStory::check_lists() {
   const std::map<Key, Time> acknowledged = acknowledged_;
   const std::set<Key> keys = kept();
@@ -314,6 +342,8 @@ void PromotionStory::check_lists() {
   for (const auto& [key, when] : acknowledged) {
     if (keys.contains(key)) continue;
     timeline().tally("writes lost");
+    if (was_to_lose_nothing())
+      timeline().fail("{} is lost by a promotion that was to lose nothing", format_reference(key));
     if (!listed.contains(key)) found.unlisted.insert(key);
   }
   const auto compare = [&](std::set<Key> Flaws::*flaw, std::string_view what, std::string_view admission) {

@@ -68,6 +68,9 @@ class PromotionStory : public Scenario {
     std::set<Key> listed_though_kept;
   };
 
+  // For an operator who forces an election among those that answer.
+  bool force();
+
   std::string lists_;  // All of them, end to end.
   Flaws known_flaws_;
   bool allows_last_resort_ = false;
@@ -81,6 +84,7 @@ class PromotionStory : public Scenario {
   bool passes_check_once_fenced(Term promotion);
   void let_leaders_go_on_alone();
   void check_lists();
+  bool was_to_lose_nothing();
   bool answers(ServerProcess& each);
   bool is_whole();
 

@@ -398,6 +398,7 @@ TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
   split();
   for (const uint64_t id : {1, 2, 3}) isolate(server(id));
   revive("standby");
+  allows_last_resort_ = true;  // The tiebreaker knows of the removal.
   ASSERT_TRUE(promote());
   run(2s);
   ASSERT_TRUE(run_until(

@@ -89,6 +89,8 @@ TEST_P(UnseenPromotion, EmptyFoldersDoNotHideThatTheirSiteWasPromoted) {
   EXPECT_FALSE(promote("third"));
   revive("main");
   run(5s);
+  EXPECT_FALSE(promote("main"));
+  allows_last_resort_ = true;
   EXPECT_TRUE(promote("main")) << refusal_;
 }
 

@@ -96,6 +96,27 @@ TEST_F(TwoOfThree, AChangeOfGrantorsThatShowsOnlyOnceAllAreFencedStopsIt) {
   EXPECT_THROW(planned.check_once_fenced(cluster_), std::runtime_error);
 }
 
+TEST_F(TwoOfThree, ARemovedTiebreakerAgreesToNothing) {
+  server(6).is_removed = true;
+  EXPECT_THAT(refusal(), HasSubstr("was removed from the cluster"));
+}
+
+TEST_F(TwoOfThree, AChangeOfMembersThatWasUndoneLeavesNoProof) {
+  for (consensus::Member& member : known_.members) {
+    if (member.role == Role::replica) member = {.id = member.id, .site = member.site};
+  }
+  known_.format = consensus::kFormatOfProofs;
+  for (const uint64_t id : {4, 5, 6}) {
+    answer(id);
+    server(id).are_members_committed = true;
+  }
+  const Promotion planned = plan();
+  EXPECT_THAT(planned.account, HasSubstr("none is lost"));
+  server(6).membership.changes.value += 2;
+  EXPECT_THAT(plan().account, HasSubstr("is LOST"));
+  EXPECT_THROW(planned.check_once_fenced(cluster_), std::runtime_error);
+}
+
 TEST_F(TwoOfThree, AnotherSitesElectionNeedsTheLastResortButNotItsOwn) {
   const auto now = consensus::kForcedTermsBegin + 24h;
   const Term own = plan().term_at(cluster_, now);

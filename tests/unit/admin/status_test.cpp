@@ -32,6 +32,19 @@ TEST(Status, ADeposedLeaderIsNotTheLeader) {
   EXPECT_EQ(status.servers[2].lag, 0);
 }
 
+TEST(Status, AWaitingLeaderCountsOnlyForCopies) {
+  const std::vector answers{answer(1, "waiting", 4, 90), answer(2, "unverified", 4, 0)};
+  EXPECT_FALSE(summarize(answers).leader);
+  EXPECT_EQ(summarize(answers, Leading::is_elected).leader, ServerId{1});
+}
+
+TEST(Status, EndsWithItsVerdictIfThereIsNoLeader) {
+  ClusterStatus status = summarize({answer(1, "candidate", 4, 90), answer(2, "candidate", 4, 90)});
+  status.outlook = {"If site main is lost, the cluster goes on."};
+  status.epochs.begin(consensus::Epoch::Cause::restore, {1}, {1}, {});
+  EXPECT_THAT(status.to_text(), testing::EndsWith("There is no leader, so requests wait.\n"));
+}
+
 TEST(Status, AClusterIsWholeOnlyIfEveryVoterHasCaughtUp) {
   const auto whole_with = [](const Answer& third) {
     return summarize({answer(1, "leader", 1, 9000), answer(2, "follower", 1, 9000), third}).whole();

@@ -42,7 +42,7 @@ TEST(Epochs, APromotionLosesWritesButIsNoForcing) {
   const Term promotion{9 * kForcedLeap};
   epochs.begin(Epoch::Cause::promotion, Index{9}, promotion, {}).follows_term = Term{3};
   EXPECT_TRUE(epochs.may_have_lost(Term{3}, promotion));
-  EXPECT_FALSE(epochs.was_forced(Term{3}, promotion));
+  EXPECT_FALSE(epochs.may_have_forced_out({UINT64_MAX}, Term{3}, promotion));
 }
 
 TEST(Epochs, OneThatIsForgottenSharesNoEntryForSure) {

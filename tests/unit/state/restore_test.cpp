@@ -64,6 +64,21 @@ TEST(ForcedEntry, GoesByTheVotersClocksFromFormat8AndBeforeThatByTheOperators) {
   }
 }
 
+TEST(LostSession, IsExpiredAndNotForgotten) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat9}}});
+  const MemoryStore standby = driver.memory();
+  Client lost = driver.open();
+  driver.memory() = standby;
+  driver.restart();
+  driver.apply_entry({.starts_term = true, .forced_at = kDay});
+  EXPECT_EQ(driver.status(lost, Set{Key::of("A"), "x"}), Status::expired);
+  first_numbers(driver, kDay);
+  driver.pass(2h);
+  driver.restart();
+  EXPECT_EQ(driver.status(lost, Set{Key::of("A"), "x"}), Status::expired);
+}
+
 TEST(RestoredRights, KeepOnlyLimitsAndWriteThemSoThatTheLastReleaseReadsThem) {
   Driver driver;
   for (const auto& [name, text] :
