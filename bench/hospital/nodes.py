@@ -24,7 +24,7 @@ def difference(key: Key, found: str | None, expected: str | None) -> str:
 
 def write_zwr(nodes: Iterable[Node], path: Path) -> None:
     with open(path, "w") as file:
-        file.write("The hospital\n01-JAN-2020  00:00:00 ZWR\n")
+        file.write("The hospital\n01-JAN-2020 00:00:00 ZWR\n")
         file.writelines('{}="{}"\n'.format(reference_to(key), value.replace('"', '""'))
                         for key, value in nodes)
 

@@ -37,9 +37,11 @@ struct Reading {
   uint64_t bytes_shown = 0;
 };
 
-// Whatever reads in either dialect reads alike in the true one.
+// Whatever reads in either dialect reads alike in the true one. A guess knows nothing of earlier globals.
 bool follows(const Reading& reading, const Parser::Place& truth) {
+  const auto is_met_again = [&](const std::string& name) { return truth.globals_begun.contains(name); };
   return reading.from && reading.to && reading.from->offset == truth.offset &&
+         std::ranges::none_of(reading.to->globals_begun.sorted, is_met_again) &&
          (reading.from->dialect == truth.dialect || reading.from->dialect == Dialect::either_extract);
 }
 
@@ -47,6 +49,8 @@ Parser::Place place_after(const Parser::Place& from, Parser::Place to, const Par
   to.line += truth.line - from.line;
   to.nodes += truth.nodes - from.nodes;
   if (truth.dialect != Dialect::either_extract) to.dialect = truth.dialect;
+  for (const std::string& name : truth.globals_begun.sorted) to.globals_begun.add(name);
+  for (const std::string& name : truth.disordered.sorted) to.disordered.add(name);
   return to;
 }
 
@@ -61,6 +65,10 @@ class Readers {
         pieces.size(), {.name = "reader", .threads = options_.threads}, kPiecesPerThread * options_.threads,
         [&](size_t at, const std::stop_token& stop) { return read_by_guess(pieces[at], stop); },
         [&](Reading reading) { take(std::move(reading)); });
+    for (size_t input = 0; input < inputs_.size(); ++input) {
+      if (const auto& end = workshop_.stock().files[input].reached)
+        extract::warn_of_disorder(inputs_[input].path, end->disordered);
+    }
   }
 
  private:

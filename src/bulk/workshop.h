@@ -52,7 +52,7 @@ class Workshop {
   void save_if_possible();
 
  private:
-  storage::Path record() const { return shape_.folder / "stock-1"; }
+  storage::Path record() const { return shape_.folder / "stock-2"; }
   void resume(std::span<const Input> inputs);
   std::vector<const Table*> needed_tables() const;
   void sweep() const;

@@ -123,10 +123,10 @@ void merge(const DataArguments& arguments) {
   arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
 }
 
-std::string load_missing(Session& session, extract::Parser parser, const DataArguments& arguments) {
+std::string load_missing(Session& session, extract::Parser& parser, const DataArguments& arguments) {
   const Timeout for_lock = arguments.missing_only ? Timeout(arguments.patience()) : std::nullopt;
-  const loading::Refilled counts = loading::load_missing(
-      session, std::move(parser), for_lock, [](const Set& node, const std::string& kept) {
+  const loading::Refilled counts =
+      loading::load_missing(session, parser, for_lock, [](const Set& node, const std::string& kept) {
         print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
                           format_literal(kept), format_literal(node.value)));
       });
@@ -156,10 +156,12 @@ std::string load_file(Session& session, const std::string& path, const DataArgum
   extract::Parser parser(extract::source_of(file.get()), arguments.hints);
   loading::Progress progress(path);
   try {
-    if (arguments.missing_only || (!arguments.overwrite && is_from_backup(parser)))
-      return load_missing(session, std::move(parser), arguments);
-    return fmt::format("loaded {} nodes", loading::load(session, std::move(parser), pace,
-                                                        [&](uint64_t nodes) { progress.show(nodes); }));
+    const auto show = [&](uint64_t nodes) { progress.show(nodes); };
+    std::string outcome = arguments.missing_only || (!arguments.overwrite && is_from_backup(parser))
+                              ? load_missing(session, parser, arguments)
+                              : fmt::format("loaded {} nodes", loading::load(session, parser, pace, show));
+    extract::warn_of_disorder(path, parser.place().disordered);
+    return outcome;
   } catch (const Error& error) {
     throw Error(error.status(),
                 fmt::format("{}: {}{}", path, error.what(),

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/file.h"
 #include "cli/subcommand.h"
@@ -19,6 +20,8 @@ namespace fs = std::filesystem;
 
 constexpr int kHasFindings = 4;
 constexpr uintmax_t kLargestDirectory = 64 << 20;
+// The engine keeps changed blocks in shared memory, by default for a second.
+constexpr std::chrono::seconds kWaitForFlush{3};
 
 struct CheckArguments {
   std::vector<fs::path> paths;
@@ -88,6 +91,7 @@ using Counts = std::map<migration::Concern, size_t>;
 struct DatabaseFiles {
   size_t read = 0;
   size_t unread = 0;
+  size_t in_use = 0;
 };
 
 // One that wasn't asked for by name is no reason to leave the rest unchecked.
@@ -105,6 +109,9 @@ DatabaseFiles check_databases(const std::vector<fs::path>& named, Counts& counts
   std::set<std::string> files;
   for (const fs::path& database : named.empty() ? present_directory() : named)
     attempt([&] { files.merge(files_of(database)); });
+  for (const std::string& file : files)
+    seen.in_use += journals::Database::at(file).value_or(journals::Database{}).is_in_use ? 1 : 0;
+  if (seen.in_use > 0) std::this_thread::sleep_for(kWaitForFlush);
   for (const std::string& file : files) {
     journals::Definitions found;
     attempt([&] {
@@ -145,6 +152,12 @@ void check(const CheckArguments& arguments) {
       affected, routines.size());
   fmt::print("Read the definitions of {} database files{}.\n", databases.read,
              databases.read == 0 ? ": name the site's with --database" : "");
+  if (databases.in_use > 0) {
+    fmt::print(
+        "{} are in use, so a definition that the engine has yet to flush was not seen. "
+        "To be sure, run VIEW \"FLUSH\" at the site first.\n",
+        databases.in_use);
+  }
   if (!counts.empty()) throw CLI::RuntimeError(kHasFindings);
   if (databases.unread > 0) throw std::runtime_error("a database could not be read, and may have triggers");
 }

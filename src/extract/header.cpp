@@ -102,7 +102,7 @@ bool is_exporters_stamp(std::string_view line) {
 
 // MUPIP's date has no engine's name before it, and two blanks after it.
 Exporter exporter_of(std::string_view stamp) {
-  static const std::regex kOfMupip(R"(^\d\d-[A-Z]{3}-\d{4}  \d\d:\d\d:\d\d( GL?O)?$)");
+  static const std::regex kOfMupip(R"(^\d\d-[A-Z]{3}-\d{4}  \d\d:\d\d:\d\d( GL?O| ZWR)?$)");
   if (holds(trim_end(stamp), kOfMupip)) return Exporter::mupip;
   const bool names_engine = stamp.starts_with("GT.M ") || stamp.starts_with("YottaDB ");
   return names_engine && has_date(stamp) ? Exporter::percent_go : Exporter::other;
@@ -201,16 +201,16 @@ Header find_header(const Lines& first) {
   const std::optional<size_t> zwr = end_of_zwr_header(first);
   Header header{.lines = zwr.value_or(kUsualHeaderLines)};
   if (!zwr && !has_label_like_a_node(first)) header.lines = end_of_plain_header(first);
-  bool dated = false;
   for (size_t at = 0; at < header.lines; ++at) {
     header.names_utf8 |= trim_end(first[at]).ends_with("UTF-8");
     if (at > 0 && header.exporter == Exporter::other) header.exporter = exporter_of(first[at]);
     header.is_from_backup |= first[at].starts_with(kMarkOfBackup);
-    dated |= has_date(first[at]);
+    header.is_dated |= has_date(first[at]);
     header.nodes += nodes_in_label(first[at]);
   }
+  if (first.front().starts_with("Larch extract")) header.exporter = Exporter::other;  // With MUPIP's date.
   header.names_zwr = header.lines > 0 && trim_end(first[header.lines - 1]).ends_with("ZWR");
-  header.is_certain = header.names_zwr || (dated && header.lines >= kUsualHeaderLines);
+  header.is_certain = header.names_zwr || (header.is_dated && header.lines >= kUsualHeaderLines);
   return header;
 }
 

@@ -21,7 +21,8 @@ struct Header {
   bool names_utf8 = false;
   Exporter exporter = Exporter::other;
   bool is_from_backup = false;
-  uint64_t nodes = 0;       // How many follow, if `larch extract` wrote it.
+  uint64_t nodes = 0;  // How many follow, if `larch extract` wrote it.
+  bool is_dated = false;
   bool is_certain = false;  // An exporter wrote it, so the file is an extract even if no node follows.
 };
 

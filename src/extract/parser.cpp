@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kEndOfDosFile = "\x1a";
 constexpr size_t kMostLinesAtEnd = 100;  // End markers, and blank lines among them.
+constexpr size_t kReferencesAhead = 8;
 constexpr size_t kLongestLineOfMupip = 1 << 20;
 // Where GT.M starts a new line unasked: in ^%GO's file, and in one that is opened with no width.
 constexpr size_t kWidthOfPercentGo = 2044;
@@ -41,6 +42,9 @@ bool is_usual_end_marker(std::string_view line) {
   std::erase_if(word, [](char letter) { return letter == '*' || letter == ' '; });
   return line.size() <= 2 || word == "DONE" || word == "END" || word == "EOF";
 }
+
+constexpr std::string_view kToLoadAsItIs =
+    "To load it as it is, remove the header's lines, and give --no-header";
 
 [[noreturn]] void refuse_wrapped(size_t width) {
   throw Error(Status::invalid, fmt::format("the exporter seems to have wrapped this line at {} characters; "
@@ -81,6 +85,7 @@ void Parser::skip_header() {
   at_.is_extract = header.is_certain;
   at_.nodes_promised = header.nodes;
   at_.exporter = header.exporter;
+  at_.ends_every_line = header.nodes > 0 || (header.is_certain && header.is_dated);
   is_from_backup_ = header.is_from_backup;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
   at_.dialect = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
@@ -126,12 +131,9 @@ std::optional<Set> Parser::next() {
   while (const auto line = next_line()) {
     const std::string_view text = trim_end(*line);
     if (text.empty() || is_end_marker(text)) continue;
-    // Half of a value that is joined from parts would still parse.
-    if (++at_.nodes <= at_.nodes_promised && lookahead_.empty() && lines_.has_given_a_line_with_no_end()) {
-      throw Error(Status::invalid,
-                  "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
-    }
-    // So would the first part of a wrapped ZWR line, but then its rest can't start with a node.
+    ++at_.nodes;
+    check_line_has_end();
+    // The first part of a wrapped ZWR line would still parse, but then its rest can't start with a node.
     for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
       if (at_.nodes_promised > 0 || at_.format == Format::go || !has_width(*line, width)) continue;
       current_ = std::string(*line);
@@ -154,6 +156,25 @@ std::optional<Set> Parser::next() {
   return {};
 }
 
+// Any part of a GO value would still parse, and so would half of one that is joined from parts.
+void Parser::check_line_has_end() const {
+  if (!at_.ends_every_line || !lookahead_.empty() || !lines_.has_given_a_line_with_no_end()) return;
+  throw Error(Status::invalid,
+              "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
+}
+
+void Parser::check_collation(std::string_view line, const Key& key) {
+  if (quotes_a_number(line, at_.dialect)) {
+    throw Error(Status::invalid,
+                fmt::format("^{} has a number in quotes, so the site sorts its numbers as text, which Larch "
+                            "can't, and $ORDER would differ. Export the other globals alone. {}",
+                            key.name(), kToLoadAsItIs));
+  }
+  if (at_.format == Format::go) return;
+  if (key < at_.last_node && key.name() == at_.last_node.name()) at_.disordered.add(key.name());
+  at_.last_node = key;
+}
+
 Set Parser::parse_node(std::string_view line) {
   // A UTF-8 process writes nothing but UTF-8.
   if (at_.dialect == Dialect::either_extract && !utf8::is_valid(line)) at_.dialect = Dialect::extract;
@@ -164,7 +185,12 @@ Set Parser::parse_node(std::string_view line) {
   at_.is_extract = true;
   Set node{scanner.reference()};
   check_node(node.key.bytes);
-  if (at_.format == Format::unknown) at_.format = scanner.rest().empty() ? Format::go : Format::zwr;
+  const bool is_ordered = at_.exporter != Exporter::other;
+  if (at_.format == Format::unknown) {
+    at_.format = scanner.rest().empty() ? Format::go : Format::zwr;
+    if (is_ordered) at_.globals_begun.add(node.key.name());
+  }
+  if (is_ordered) check_collation(line.substr(0, trim_end(line).size() - scanner.rest().size()), node.key);
 
   if (at_.format == Format::zwr) {
     scanner.expect('=');
@@ -179,9 +205,12 @@ Set Parser::parse_node(std::string_view line) {
     }
     auto value = next_line();
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
+    check_line_has_end();
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);
     node.value = *value;
+    if (is_ordered) read_coming_references();
     check_go_value_is_whole(node);
+    check_go_order(node.key);
   }
   check_value(node.value);
   return node;
@@ -217,6 +246,31 @@ bool Parser::may_global_end_here(std::string_view name) {
   return false;
 }
 
+void Parser::read_coming_references() try {
+  if (!coming_.empty()) coming_.pop_front();
+  while (coming_.size() < kReferencesAhead) {
+    const std::string* line = peek_line(2 * coming_.size());
+    if (line == nullptr) return;
+    Scanner scanner(trim_end(*line), at_.dialect);
+    Key key = scanner.reference();
+    scanner.expect_end();
+    coming_.push_back(std::move(key));
+  }
+} catch (const Error&) {
+  return;  // That line is judged in its turn.
+}
+
+void Parser::check_go_order(const Key& key) {
+  if (may_be_in_value(key, coming_, at_.globals_begun)) {
+    throw Error(Status::invalid,
+                fmt::format("a reference after this value is out of order, so it may be a line of a value, "
+                            "which GO can't hold; export the globals as ZWR. A global that spans regions or "
+                            "has its own collation looks the same. {}",
+                            kToLoadAsItIs));
+  }
+  if (!coming_.empty() && coming_.front().name() != key.name()) at_.globals_begun.add(coming_.front().name());
+}
+
 // Nothing marks a GO value's end but the reference after it.
 void Parser::check_go_value_is_whole(const Set& node) {
   const std::string& value = node.value;
@@ -228,7 +282,7 @@ void Parser::check_go_value_is_whole(const Set& node) {
                 "a starred line follows this value, so that may be its last line, which GO can't hold; "
                 "export the globals as ZWR, or remove that line if it is no part of the value");
   }
-  if (next.empty() || is_end_marker(next) || is_reference_alone(next)) {
+  if (next.empty() || is_end_marker(next) || !coming_.empty() || is_reference_alone(next)) {
     if (!may_go_on_in_blanks()) return;
     throw Error(Status::invalid,
                 "a blank line follows this value, so it may end in a line feed, which GO can't hold; "
@@ -255,6 +309,7 @@ std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view positio
 }
 
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {
+  if (dialect == Dialect::utf8_extract) dialect = Dialect::utf8_of_mupip;
   const size_t start = out.size();
   append_reference(node.key, out, dialect);
   const size_t reference_bytes = out.size() - start;

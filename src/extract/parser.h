@@ -5,6 +5,7 @@
 
 #include "extract/header.h"
 #include "extract/line_reader.h"
+#include "extract/order.h"
 #include "tree/operations.h"
 #include "tree/zwr.h"
 
@@ -33,8 +34,14 @@ class Parser {
     Format format = Format::unknown;
     Dialect dialect = Dialect::extract;
     Exporter exporter = Exporter::other;
-    bool is_extract = false;  // An exporter's header or a node has been seen.
-    LARCH_FIELDS(offset, line, nodes, nodes_promised, format, dialect, exporter, is_extract)
+    bool is_extract = false;       // An exporter's header or a node has been seen.
+    bool ends_every_line = false;  // As every exporter does.
+    // Only of MUPIP's and ^%GO's files.
+    Names globals_begun;  // In GO.
+    Key last_node;        // In ZWR, with the globals that were out of order.
+    Names disordered;
+    LARCH_FIELDS(offset, line, nodes, nodes_promised, format, dialect, exporter, is_extract, ends_every_line,
+                 globals_begun, last_node, disordered)
   };
 
   explicit Parser(Source source, Hints hints = {}) : lines_(std::move(source)), hints_(hints) {}
@@ -57,13 +64,18 @@ class Parser {
   const std::string* peek_line(size_t ahead);
   std::string_view peek_text();
   Set parse_node(std::string_view line);
+  void check_line_has_end() const;
+  void check_collation(std::string_view line, const Key& key);
+  void read_coming_references();
   void check_go_value_is_whole(const Set& node);
+  void check_go_order(const Key& key);
   bool may_global_end_here(std::string_view name);
   bool may_go_on_in_blanks();
 
   LineReader lines_;
   Hints hints_;
   Lines lookahead_;
+  std::deque<Key> coming_;  // The references in every other line of lookahead_.
   std::exception_ptr bad_line_after_lookahead_;
   std::string current_;  // The line last taken from lookahead_.
   Place at_;

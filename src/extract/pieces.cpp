@@ -26,6 +26,8 @@ std::optional<Parser::Place> guess_place(int descriptor, const Hints& hints, uin
   Parser opening(source_at(descriptor, 0), hints);
   if (!opening.next()) return std::nullopt;
   Parser::Place start = opening.place();
+  start.globals_begun = {};
+  start.last_node = {};
   start.offset = std::max(start.offset - 1, offset - std::min(offset, kRunUpBytes));
   LineReader lines(source_at(descriptor, start.offset));
   for (int tries = 0; tries < kMostLinesTried; ++tries) {
@@ -38,6 +40,7 @@ std::optional<Parser::Place> guess_place(int descriptor, const Hints& hints, uin
     }
     Parser::Place guess = parser.place();
     guess.nodes = 0;
+    guess.globals_begun = {};
     return guess;
   }
   return std::nullopt;

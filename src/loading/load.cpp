@@ -84,7 +84,7 @@ Error bad_line(const extract::Parser& parser, const std::exception& cause, uint6
                                        parser.line_number(), cause.what(), loaded)};
 }
 
-uint64_t load(Session& session, extract::Parser parser, Pace pace, const OnProgress& on_progress) {
+uint64_t load(Session& session, extract::Parser& parser, Pace pace, const OnProgress& on_progress) {
   BatchWriter writer(session, pace, on_progress);
   const auto next_node = [&] {
     try {

@@ -80,7 +80,7 @@ void store(Session& session, Part part, Timeout lock_timeout, const OnConflict& 
 
 }  // namespace
 
-Refilled load_missing(Session& session, extract::Parser parser, Timeout lock_timeout,
+Refilled load_missing(Session& session, extract::Parser& parser, Timeout lock_timeout,
                       const OnConflict& on_conflict) {
   Refilled counts;
   Part part;

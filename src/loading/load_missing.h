@@ -19,7 +19,7 @@ using OnConflict = std::function<void(const Set& in_file, const std::string& kep
 // Stores those nodes of an extract that have no value now, and changes no other. It works in parts of 64 MiB,
 // each under a lock on what its nodes have in common in each global. Throws Error; a repeat is safe.
 // With no timeout it takes no lock.
-Refilled load_missing(Session& session, extract::Parser parser, Timeout lock_timeout,
+Refilled load_missing(Session& session, extract::Parser& parser, Timeout lock_timeout,
                       const OnConflict& on_conflict);
 
 }  // namespace larch::loading

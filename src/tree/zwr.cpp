@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <charconv>
 
@@ -15,7 +16,27 @@ namespace {
 
 constexpr int kMaxCodesPerCall = 256;  // GT.M takes no more arguments than this.
 
-bool is_utf8(Dialect dialect) { return dialect == Dialect::utf8_extract || dialect == Dialect::utf8_listing; }
+bool is_utf8(Dialect dialect) {
+  return dialect == Dialect::utf8_extract || dialect == Dialect::utf8_listing ||
+         dialect == Dialect::utf8_of_mupip;
+}
+
+// GT.M refuses these.
+bool is_noncharacter(uint32_t code) {
+  return (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe;
+}
+
+// Unicode's categories Cf and Co, as of 15.0.
+bool is_format_or_private(uint32_t code) {
+  static constexpr auto kRanges = std::to_array<std::pair<uint32_t, uint32_t>>(
+      {{0xad, 0xad},       {0x600, 0x605},     {0x61c, 0x61c},     {0x6dd, 0x6dd},     {0x70f, 0x70f},
+       {0x890, 0x891},     {0x8e2, 0x8e2},     {0x180e, 0x180e},   {0x200b, 0x200f},   {0x202a, 0x202e},
+       {0x2060, 0x206f},   {0xe000, 0xf8ff},   {0xfeff, 0xfeff},   {0xfff9, 0xfffb},   {0x110bd, 0x110bd},
+       {0x110cd, 0x110cd}, {0x13430, 0x1343f}, {0x1bca0, 0x1bca3}, {0x1d173, 0x1d17a}, {0xe0001, 0xe007f},
+       {0xf0000, 0x10ffff}});
+  return std::ranges::any_of(kRanges,
+                             [code](auto range) { return code >= range.first && code <= range.second; });
+}
 
 // The size of the character at the start of the text, or zero if it can't stand between quotes.
 size_t printable_size(std::string_view text, Dialect dialect) {
@@ -27,10 +48,9 @@ size_t printable_size(std::string_view text, Dialect dialect) {
   if (!character) return 0;
   const uint32_t code = character->code;
   if (dialect == Dialect::utf8_listing && !utf8::is_shown(code)) return 0;
+  if (dialect == Dialect::utf8_of_mupip && is_format_or_private(code)) return 0;
   const bool ends_line = code == 0x2028 || code == 0x2029;
-  // GT.M refuses Unicode's noncharacters.
-  const bool reserved = (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe;
-  return code >= 160 && !ends_line && !reserved ? character->size : 0;
+  return code >= 160 && !ends_line && !is_noncharacter(code) ? character->size : 0;
 }
 
 void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
@@ -45,17 +65,34 @@ void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
   out.push_back('"');
 }
 
+// The start of the text as an argument of $C, or none if its first byte needs $ZCH.
+std::optional<utf8::Character> argument_of_char(std::string_view text, Dialect dialect) {
+  const auto byte = static_cast<uint8_t>(text.front());
+  if (dialect == Dialect::utf8_of_mupip) {
+    const auto character = utf8::first_character(text);
+    return character && !is_noncharacter(character->code) ? character : std::nullopt;
+  }
+  if (dialect == Dialect::utf8_extract || (is_utf8(dialect) && byte >= 128)) return std::nullopt;
+  return utf8::Character{byte, 1};
+}
+
 void take_codes(std::string_view& bytes, std::string& out, Dialect dialect) {
-  const auto needs_zchar = [&] {
-    return dialect == Dialect::utf8_extract ||
-           (is_utf8(dialect) && static_cast<uint8_t>(bytes.front()) >= 128);
-  };
-  const bool is_zchar = needs_zchar();
-  out.append(is_zchar ? "$ZCH(" : "$C(");
-  for (int codes = 0; codes < kMaxCodesPerCall && !bytes.empty() && printable_size(bytes, dialect) == 0 &&
-                      needs_zchar() == is_zchar;
-       ++codes, bytes.remove_prefix(1)) {
-    out.append(std::to_string(static_cast<uint8_t>(bytes.front()))).push_back(',');
+  std::optional<bool> is_in_char;
+  for (int codes = 0; !bytes.empty() && printable_size(bytes, dialect) == 0;) {
+    const std::optional<utf8::Character> argument = argument_of_char(bytes, dialect);
+    const bool switches = is_in_char && *is_in_char != argument.has_value();
+    if (switches ? dialect != Dialect::utf8_of_mupip : codes == kMaxCodesPerCall) break;
+    if (switches) {  // MUPIP's count goes on from one function to the other, and misses this code.
+      out.back() = ')';
+      out.push_back('_');
+    } else {
+      ++codes;
+    }
+    if (switches || !is_in_char) out.append(argument ? "$C(" : "$ZCH(");
+    is_in_char = argument.has_value();
+    const auto [code, size] = argument.value_or(utf8::Character{static_cast<uint8_t>(bytes.front()), 1});
+    out.append(std::to_string(code)).push_back(',');
+    bytes.remove_prefix(size);
   }
   out.back() = ')';
 }

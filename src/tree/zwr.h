@@ -22,7 +22,8 @@ enum class Dialect {
   extract,        // As `mupip load` reads it, where a bare 007 is the text "007".
   utf8_extract,   // And $C(200) is the UTF-8 form of that code point. $ZCH is always bytes.
   utf8_listing,   // Only printed: as that, but with $C for ASCII, which means the same in every mode.
-  either_extract  // One of those two, so a $C that they read differently is an error.
+  utf8_of_mupip,  // Only printed: as MUPIP does, with $C for all that is UTF-8. Only that mode reads it.
+  either_extract  // `extract` or `utf8_extract`, so a $C that they read differently is an error.
 };
 
 // The same, for callers that reuse a buffer. `key` is Key::bytes, and append_string() quotes numbers too.

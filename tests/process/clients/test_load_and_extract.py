@@ -4,10 +4,12 @@ import random
 import re
 import subprocess
 import threading
+import unicodedata
 
 import pytest
 
 from cluster import LARCH, larch
+from known_issues import known_issue, promised
 
 
 def icu_version():
@@ -114,6 +116,33 @@ def test_every_byte_comes_back_from_gtm_in_utf8_mode(run, gtm, folder):
     assert body(run("extract").stdout) == body(before)
 
 
+def utf8_extracts(run, gtm, folder):
+    """Ours, and MUPIP's of the same nodes."""
+    ours = run("extract", "--charset", "UTF-8").stdout
+    (folder / "ours.zwr").write_bytes(ours)
+    gtm("mupip", "load", "ours.zwr", utf8=True)
+    gtm("mupip", "extract", "-format=zwr", "out.zwr", utf8=True)
+    return body(ours), body((folder / "out.zwr").read_bytes())
+
+
+def test_in_utf8_mode_our_extract_is_gtms_too(run, gtm, folder):
+    every = [chr(code) for code in range(0x110000) if unicodedata.category(chr(code)) not in ("Cn", "Cs")]
+    texts = ["".join(every[at:at + 300]).encode() for at in range(0, len(every), 300)]
+    texts += [b"\x01\xc8\xff\r\n\xed\xa0\x80\x85" + "\x85\uffff\ufdd0\t".encode(),
+              b"\xff" * 300 + b"\0" * 300, b"\xff\0\0" * 600, b"\xff" * 256 + b"\0" * 256]
+    lines = (f"^A({number},$C(9))=$C({','.join(map(str, text))})\n" for number, text in enumerate(texts))
+    run("load", "--charset", "M", "-", input="".join(lines).encode())
+    ours, theirs = utf8_extracts(run, gtm, folder)
+    assert ours == theirs
+
+
+@known_issue("MUPIP escapes the code points that its ICU doesn't know, and Larch doesn't")
+def test_so_is_one_of_a_code_point_that_unicode_has_not_assigned(run, gtm, folder):
+    run("set", "^A", "\u0378")
+    ours, theirs = utf8_extracts(run, gtm, folder)
+    promised(ours == theirs)
+
+
 def test_options_say_what_a_file_with_no_header_does_not(run):
     note, due = b'^A="co"_$C(173)_"op"\n', b"^B\n2021-02-09\n"
     assert b"--charset" in run("load", "-", input=note, status=1).stderr
@@ -135,6 +164,33 @@ def test_gtms_go_extract_loads_with_either_line_end(run, gtm, folder):
 
 
 @pytest.mark.sanitized
+@pytest.mark.parametrize("offline", [False, True])
+@pytest.mark.parametrize("form, code, cause", [
+    ("go", 'set ^ALG(9)=1,^N(1)="a"_$c(10)_"^ALG(9)"_$c(10)_"b"', "out of order"),
+    ("zwr", 'if $$set^%GBLDEF("^BED",1,0) set ^BED(2)=1,^BED(10)=1', "number in quotes")])
+def test_an_extract_that_would_load_wrongly_is_refused(shared, gtm, folder, offline, form, code, cause):
+    gtm("mumps", "-run", "%XCMD", code)
+    gtm("mupip", "extract", f"-format={form}", "site")
+    options = ["--to", folder / "moved"] if offline else []
+    done = larch("load", *options, folder / "site", env=shared.environment(), check=False)
+    assert done.returncode == 1 and cause in done.stderr
+
+
+@pytest.mark.parametrize("offline", [False, True])
+def test_a_global_in_another_order_is_named(shared, folder, offline):
+    (folder / "site").write_text('label\n05-JAN-2027  10:52:00 ZWR\n^B("a")=1\n^B("B")=2\n^A(1)=3\n')
+    options = ["--to", folder / "moved"] if offline else []
+    warnings = larch("load", *options, folder / "site", env=shared.environment()).stderr
+    assert re.findall(r"(\S+) is not in Larch's order", warnings) == ["^B"]
+
+
+@known_issue("a line of a GO value may pass for a reference")
+def test_a_line_of_a_go_value_that_sorts_between_its_neighbours_is_no_node(shared, gtm, folder):
+    gtm("mumps", "-run", "%XCMD", 'set ^N(1)="a"_$c(10)_"^N(2)"_$c(10)_"b",^N(3)=1')
+    gtm("mupip", "extract", "-format=go", "site")
+    promised(larch("load", folder / "site", env=shared.environment(), check=False).returncode == 1)
+
+
 def test_an_extract_of_nothing_loads(run):
     """YottaDB refused a header with no records after it."""
     for extract in [b"Another tool's export\n2020-02-02 10:00:00 ZWR\n", run("extract", "^Nothing").stdout]:

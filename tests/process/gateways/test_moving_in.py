@@ -400,7 +400,11 @@ def test_so_does_a_kill_that_reaches_its_journal_after_those_sets_were_followed(
 
 def test_a_global_of_another_collation_must_be_left_out(cluster, site):
     site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2,^B=1')
-    load_a_backup(cluster, site)
+    time.sleep(1.1)  # Journals are dated in seconds.
+    site.since = now()
+    extract = site.extract_backup("first")[0]
+    assert "number in quotes" in larch("load", extract, env=cluster.environment(), check=False).stderr
+    cluster.client("load", "--no-header", "-", input=extract.read_text().split("\n", 2)[2])
     assert 'add --except "A"' in follow(cluster, site).stderr
     site.run("kill ^A(1)")
     assert "larch kill '^A'" in follow(cluster, site, "--except", "A").stderr
@@ -471,6 +475,19 @@ def test_a_collation_that_is_set_during_the_move_keeps_it_from_ending(cluster, s
     m.run('if $$set^%GBLDEF("^A",1,0) set ^A("x")=1')
     m.halt()
     assert follower.wait(60) == 1 and '--except "A"' in follower.stdout.read()
+
+
+def test_the_check_says_what_it_may_miss_in_a_database_that_is_in_use(site):
+    (site.folder / "plain.m").write_text(" quit\n")
+
+    def report():
+        return larch("gtm-check", "plain.m", env=site.environment, cwd=site.folder).stdout
+
+    m = site.mumps()
+    m.run("set ^A=1")
+    assert "has yet to flush" in report()
+    m.halt()
+    assert "has yet to flush" not in report()
 
 
 def test_the_check_reads_the_databases_that_it_is_given(site):

@@ -133,6 +133,16 @@ TEST_F(BulkLoad, ErrorsAreThoseOfOneParser) {
     EXPECT_TRUE(expect_as_one_parser(bad).contains(""));
 }
 
+TEST_F(BulkLoad, AGlobalThatEndedInAnEarlierPieceCannotComeAgain) {
+  const auto global = [](const char* name) {
+    return lines(0, 3000, [name](int n) { return fmt::format("^{}({})\nx\n", name, n); });
+  };
+  const std::string whole = "label\n05-JAN-2027  10:52:00\n" + global("A") + global("B") + global("C");
+  EXPECT_EQ(expect_as_one_parser(whole + global("D")).size(), 12000U);
+  for (const char* again : {"^A(9)\nnone\n", "^B(9)\nnone\n", "^C(9)\nnone\n"})
+    EXPECT_THAT(expect_as_one_parser(whole + again + global("D"))[""], testing::HasSubstr("out of order"));
+}
+
 TEST_F(BulkLoad, GuessesAreRightInOrdinaryFiles) {
   add_file(sorted(0, 1000));
   add_file(lines(0, 1000, [](int n) { return fmt::format("^A({})\n{}\n", n, n % 3 == 0 ? "" : "text"); }));

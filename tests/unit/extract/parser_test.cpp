@@ -85,9 +85,9 @@ TEST(Parser, AUtf8ExtractHoldsOnlyCharactersThatGtmCanRead) {
   append_zwr_line(
       {Key::of("A", "\u0141").bytes, true, "5\u20ac\n\xe2\x82\u0085\u2028\uffff\xc0\x80\U0001F600"}, line,
       Dialect::utf8_extract);
-  EXPECT_EQ(
-      line,
-      "^A(\"\u0141\")=\"5\u20ac\"_$ZCH(10,226,130,194,133,226,128,168,239,191,191,192,128)_\"\U0001F600\"\n");
+  EXPECT_EQ(line,
+            "^A(\"\u0141\")=\"5\u20ac\"_$C(10)_$ZCH(226,130)_$C(133,8232)_$ZCH(239,191,191,192,128)"
+            "_\"\U0001F600\"\n");
 }
 
 TEST(Parser, ALabelThatLooksLikeANodeIsStillALabel) {
@@ -239,6 +239,42 @@ TEST(Parser, NorIsOneThatBlankLinesFollow) {
   for (const std::string& file :
        {mupip + "^A\nx\n", mupip + "^A\nx\n\x1a", percent_go + "^A\nx\n\n\n", percent_go + "^A\nx\n\n"})
     EXPECT_EQ(parsed(file), "^A=\"x\"\n") << file;
+}
+
+constexpr const char* kOfMupip = "label\n05-JAN-2027  10:52:00";
+constexpr const char* kOfPercentGo = "label\nGT.M 05-JAN-2027 10:52:00";
+
+TEST(Parser, NorIsOneThatAReferenceOutOfOrderFollows) {
+  for (const std::string header : {kOfMupip, kOfPercentGo}) {
+    const std::string start = header + "\n^ALG(9)\npenicillin\n^NOTE(2)\nfirst line\n";
+    for (const std::string rest : {"^ALG(9)\nnone\n^NOTE(3)\nx\n", "^ALG(8)\nnone\n", "^NOTE(1)\nnone\n",
+                                   "^NOTE(2)\nnone\n", "^NOTE(7)\nnone\n^NOTE(3)\nx\n",
+                                   "^NOTE(3)\nnone\n^NOTE(3)\nx\n", "^Z(1)\na\n^Z(2)\nb\n^NOTE(3)\nx\n"}) {
+      EXPECT_THAT(parsed(start + rest),
+                  AllOf(StartsWith("^ALG(9)=\"penicillin\"\nline "), HasSubstr("out of order")))
+          << rest;
+    }
+    // `mupip extract -select` takes the globals in any order.
+    EXPECT_THAT(parsed(start + "^NOTE(10)\n^ALG(1)\n^B\nx\n"), testing::EndsWith("^B=\"x\"\n"));
+  }
+  EXPECT_EQ(parsed("^A(2)\nx\n^A(1)\ny\n"), "^A(2)=\"x\"\n^A(1)=\"y\"\n");
+}
+
+TEST(Parser, AnExportersLastLineMustHaveAnEnd) {
+  for (const std::string header : {kOfMupip, kOfPercentGo, "label\n5 Jan 2027 10:52"}) {
+    for (const char* rest : {"\n^A\n1\n^DOSE\n125", " ZWR\n^A=\"1\"\n^NOTE=\"give penicillin\""})
+      EXPECT_THAT(parsed(header + rest), AllOf(StartsWith("^A=\"1\"\nline "), HasSubstr("has no end")))
+          << header << rest;
+  }
+}
+
+TEST(Parser, AGlobalWhoseNumbersSortAsTextIsRefused) {
+  const std::string header = kOfMupip;
+  for (const char* rest :
+       {" ZWR\n^BED(\"10\")=\"b\"\n", " ZWR\n^BED(\"a\",\"-.5\")=\"b\"\n", "\n^BED(\"10\")\nb\n"})
+    EXPECT_THAT(parsed(header + rest), StartsWith("line 3: ^BED has a number in quotes")) << rest;
+  const std::string text = "^BED(\"010\",\"1\"_$C(9),\"a,\"\"1\"\"\")=\"(\"\"1\"\")\"\n";
+  EXPECT_EQ(parsed(header + " ZWR\n" + text), text);
 }
 
 TEST(Parser, ABlockExportIsNamed) {
