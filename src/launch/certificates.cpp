@@ -94,7 +94,6 @@ std::vector<Planned> plan(const config::Config& config, const CertificateOrder& 
   std::vector<Planned> planned;
   for (const auto& [filed_as, role] : certificates_for(config, order)) {
     const fs::path file = admin::certificate_file(config, filed_as);
-    if (exists(admin::revocation_mark(config, filed_as))) continue;
     const bool is_kept = !order.renew && exists(file);
     Planned each{filed_as, role, {file}};
     if (role != wire::Role::server && (!is_kept || is_named(order, filed_as, role))) {

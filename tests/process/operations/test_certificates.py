@@ -133,6 +133,16 @@ def test_revoke_goes_by_the_name_in_a_certificate_and_not_by_its_file(cluster):
     assert "admin is revoked" in cluster.admin("status", check=False).stdout
 
 
+def test_renewal_goes_by_the_name_in_a_certificate_too(cluster):
+    larch("init", "--config", cluster.config, "--operator", "alice")
+    installed = (cluster.folder / "certs" / "admin-alice.pem").replace(cluster.folder / "certs" / "admin.pem")
+    (cluster.folder / "certs" / "admin.revoked").touch()
+    before = installed.read_text()
+    larch("init", "--config", cluster.config, "--renew")
+    assert installed.read_text() != before
+    assert b"admin-alice" in subprocess.check_output(["openssl", "x509", "-in", installed, "-subject"])
+
+
 def test_a_name_that_was_revoked_unlisted_is_not_given_out_again(cluster):
     cluster.admin("revoke", "agent-app2", "--unlisted")
     assert "was revoked" in larch("init", "--config", cluster.config, "--agent", "app2", check=False).stderr
