@@ -136,8 +136,13 @@ struct ArchiveOptions {
                         recovery::Search search = recovery::Search::whole) const {
     // What `larch load --to` made came from no server, so no log can follow it.
     const bool is_loaded = among.back().source == ServerId{};
-    if (!at || (is_loaded && std::holds_alternative<recovery::Latest>(*at))) {
+    const bool has_log = !is_loaded && exists(archive().log_folder(among.back().cluster));
+    if (!at || (!has_log && std::holds_alternative<recovery::Latest>(*at))) {
       recovery::check_that_newest_is_known(among);
+      if (at && !is_loaded) {
+        log::warning("the folder has no archived log, so this is backup {} alone, which began at {}",
+                     among.back().number, among.back().began);
+      }
       return recovery::Point::of(among.back());
     }
     recovery::Point point = recovery::find_point(archive(), among, *at, search);

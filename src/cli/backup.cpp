@@ -16,12 +16,23 @@
 #include "recovery/backups/verify.h"
 #include "recovery/log/follow.h"
 #include "recovery/log/log_archive.h"
+#include "recovery/lost_writes/witnesses.h"
 #include "storage/files/stop.h"
 
 namespace larch::cli {
 namespace {
 
 constexpr int kExitDifferent = 3;
+constexpr int kExitParted = 65;  // As a server's that holds lost writes. Its service is not started again.
+
+void archive_log(const config::Config& config, recovery::Archive& archive,
+                 const recovery::BackupOptions& options) try {
+  log::write_in_background();
+  recovery::follow_log(config, archive, options);
+} catch (const recovery::ArchiveParted& parted) {
+  fmt::print(stderr, "larch: {}\n", parted.what());
+  throw CLI::RuntimeError(kExitParted);
+}
 
 void add_backup(CLI::App& larch) {
   struct Arguments {
@@ -85,10 +96,7 @@ void add_backup(CLI::App& larch) {
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
-    if (arguments->follow) {
-      log::write_in_background();
-      recovery::follow_log(cluster->load(), archive, options);
-    }
+    if (arguments->follow) archive_log(cluster->load(), archive, options);
     const auto report = recovery::take_backup(cluster->load(), archive, options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
     if (!report.parted) return;
@@ -140,6 +148,7 @@ void check(const recovery::Archive& archive, const RestoreArguments& arguments) 
   if (arguments.number != 0 && recovery::stretches_from(archive, backups).empty())
     return fmt::print("the archived log begins after that backup\n");
   const Index archived = recovery::read_log_head(log).last.index;
+  recovery::read_acknowledged(log);  // For its seal.
   const std::vector<recovery::Stretch> stretches = followed(archive, backups);
   const std::vector<recovery::Point> ends = recovery::points_up_to(archive, stretches, recovery::Latest{});
   recovery::check_that_log_leads_to(archive, point.backup);

@@ -22,11 +22,13 @@ namespace {
 using nlohmann::json;
 
 constexpr int kRecordHasGap = 3;
+constexpr state::WallTime kAgeOfAStoppedArchive = 1min;
 
 struct HistoryArguments : ArchiveOptions {
   std::string reference;
   std::string scratch;
   std::optional<state::WallTime> since;
+  std::optional<state::WallTime> until;
   bool admin = false;
   bool as_json = false;
   std::string charset = "M";
@@ -38,8 +40,7 @@ struct HistoryArguments : ArchiveOptions {
   }
   storage::Path scratch_folder() const { return scratch.empty() ? folder : scratch; }
   bool covers(state::WallTime time) const {
-    const auto* until = moment ? std::get_if<state::WallTime>(&*moment) : nullptr;
-    return time >= since.value_or(time) && (until == nullptr || time <= *until);
+    return time >= since.value_or(time) && time <= until.value_or(time);
   }
   // What clients chose may hold any bytes, and must not steer the terminal.
   void print(const json& record, const admin::Row& words) const {
@@ -62,20 +63,65 @@ void warn_if_parted(const storage::Path& log) {
       "this archive has stopped, as the cluster may have lost its last writes. It has none made since");
 }
 
-// From the newest backup from which a replay meets every entry since then.
-std::vector<recovery::Stretch> stretches_asked_for(const HistoryArguments& arguments,
-                                                   const recovery::Archive& archive) {
-  std::vector<recovery::Backup> backups = arguments.backups();
-  warn_if_parted(archive.log_folder(backups.front().cluster));
+// Why an archive that ends then can't answer, if a past time is asked for that it has not reached. Only one
+// that has stopped falls short of the future, and of a question with no end, which just gets a warning.
+std::optional<std::string> shortfall(const HistoryArguments& arguments, state::WallTime ends,
+                                     const std::vector<recovery::Backup>& backups) {
+  const std::string words =
+      fmt::format("the archive ends at {}, so nothing later can be listed", admin::format_time(ends));
+  const state::WallTime now = admin::wall_time();
+  const auto is_later = [&](const recovery::Backup& backup) {
+    return backup.fingerprint && backup.fingerprint->time > ends;
+  };
+  const bool has_stopped = now - ends > kAgeOfAStoppedArchive || std::ranges::any_of(backups, is_later);
+  for (const auto& time : {arguments.since, arguments.until}) {
+    if (time && *time > ends && (*time <= now || has_stopped)) return words;
+  }
+  if (has_stopped && !arguments.until) log::warning("{}", words);
+  return std::nullopt;
+}
+
+void warn_if_asked_for_earlier(const HistoryArguments& arguments, const char* what, state::WallTime begins) {
+  if (arguments.since && *arguments.since < begins)
+    log::warning("no {} before {} can be listed, as the archive begins then", what,
+                 admin::format_time(begins));
+}
+
+state::WallTime start_of_log(const storage::Path& log) {
+  return recovery::LogReader(log, recovery::first_archived(log)).next().value_or(recovery::DatedEntry{}).time;
+}
+
+// Else `--keep` has deleted some, and the log before the rest.
+bool has_all_backups_before(const recovery::Archive& archive, const recovery::Backup& backup) {
+  const auto is_earlier = [&](const recovery::Backup& other) { return other.number < backup.number; };
+  return std::cmp_equal(std::ranges::count_if(archive.backups_of({}), is_earlier), backup.number - 1);
+}
+
+struct Reach {
+  std::vector<recovery::Stretch> stretches;
+  bool begins_before_them = false;
+};
+
+// From the newest backup from which a replay meets every entry since then, and else from the archive's start.
+Reach reach_asked_for(const HistoryArguments& arguments, std::vector<recovery::Backup> backups) {
+  const recovery::Archive& archive = arguments.archive();
+  const storage::Path log = archive.log_folder(backups.front().cluster);
+  warn_if_parted(log);
   const auto later =
       arguments.since ? recovery::newest_before(archive, backups, *arguments.since) : std::nullopt;
   if (later)
     backups.erase(backups.begin(), std::ranges::find(backups, later->number, &recovery::Backup::number));
-  std::vector<recovery::Stretch> stretches = followed(archive, backups);
-  const recovery::Backup& first = stretches.front().backup;
-  if (arguments.since && (!later || later->number != first.number))
+  Reach reach{followed(archive, backups)};
+  const recovery::Backup& first = reach.stretches.front().backup;
+  if (later && later->number == first.number) return reach;
+  reach.begins_before_them = arguments.number == 0 && has_all_backups_before(archive, first);
+  if (!arguments.since) return reach;
+  if (reach.begins_before_them) {
+    warn_if_asked_for_earlier(arguments, "write", start_of_log(log));
+  } else {
     log::warning("no write before backup {}, which began at {}, can be listed", first.number, first.began);
-  return stretches;
+  }
+  return reach;
 }
 
 void show_acts(const HistoryArguments& arguments, const ClusterOptions& cluster) {
@@ -97,7 +143,10 @@ void show_acts(const HistoryArguments& arguments, const ClusterOptions& cluster)
     std::optional<recovery::Backup> from;
     if (arguments.since) from = recovery::newest_before(archive, backups, *arguments.since);
     if (arguments.number != 0) from = followed(archive, backups).front().backup;
+    if (arguments.since && !from) warn_if_asked_for_earlier(arguments, "action", start_of_log(log));
+    const state::WallTime ends = recovery::read_log_head(log).time;
     recovery::list_acts(log, from ? from->listing.index : recovery::first_archived(log), show);
+    if (const auto why = shortfall(arguments, ends, backups)) throw std::runtime_error(*why);
   }
 }
 
@@ -126,9 +175,15 @@ void show_changes(const HistoryArguments& arguments) {
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          program_in_words(owner, owner.label.value), change.what_in_utf8});
   };
-  for (const recovery::Point& point :
-       recovery::points_up_to(archive, stretches_asked_for(arguments, archive),
-                              arguments.moment.value_or(recovery::Latest{}), recovery::Search::skim)) {
+  const std::vector<recovery::Backup> backups = arguments.backups();
+  const Reach reach = reach_asked_for(arguments, backups);
+  const state::WallTime ends = recovery::read_log_head(archive.log_folder(backups.front().cluster)).time;
+  const std::vector<recovery::Point> points = recovery::points_up_to(
+      archive, reach.stretches, arguments.moment.value_or(recovery::Latest{}), recovery::Search::skim);
+  if (const auto why = shortfall(arguments, ends, backups)) throw std::runtime_error(*why);
+  if (reach.begins_before_them)
+    recovery::list_changes_before(archive, reach.stretches.front().backup, root, show);
+  for (const recovery::Point& point : points) {
     recovery::warn_of_setbacks(point);
     std::cerr << "reading " << describe(point) << '\n';
     recovery::list_changes(archive, point, root, arguments.scratch_folder(), show);
@@ -146,7 +201,6 @@ void recover(const HistoryArguments& arguments) {
 }
 
 struct AccessArguments : HistoryArguments {
-  std::optional<state::WallTime> until;
   std::optional<std::string> label;
   std::optional<std::string> user;
   bool check = false;
@@ -194,6 +248,8 @@ void show_accesses(const AccessArguments& arguments) {
         "--follow`");
   std::set<std::string> unfound(arguments.seals.begin(), arguments.seals.end());
   size_t gaps = 0;
+  state::WallTime begins = state::WallTime::max();
+  state::WallTime ends{};
   for (const storage::Path& folder : folders) {
     const recovery::AccessSummary summary =
         recovery::read_accesses(folder, {arguments.since, arguments.until, arguments.seals}, show);
@@ -203,6 +259,13 @@ void show_accesses(const AccessArguments& arguments) {
         admin::format_time(summary.ends), arguments.check ? ", and has the seal " + summary.seal : "");
     for (const std::string& seal : summary.seals_found) unfound.erase(seal);
     gaps += summary.gaps;
+    begins = std::min(begins, summary.begins);
+    ends = std::max(ends, summary.ends);
+  }
+  if (begins <= ends) warn_if_asked_for_earlier(arguments, "access", begins);
+  if (const auto why = shortfall(arguments, ends, arguments.archive().backups_of({}))) {
+    log::warning("{}", *why);
+    ++gaps;
   }
   if (!unfound.empty())
     throw std::runtime_error(
@@ -231,7 +294,7 @@ void add_access(CLI::App& larch) {
     arguments->until = time;
   })->excludes(check);
   command.add_flag("--json", arguments->as_json, "Print one JSON object a line")->excludes(check);
-  command.footer("Exits 1 if what it reads has been changed, and 3 if it has a gap.");
+  command.footer("Exits 1 if what it reads has been changed, and 3 if it has a gap, or ends too early.");
   command.callback([arguments] { show_accesses(*arguments); });
 }
 
@@ -258,7 +321,7 @@ void add_history(CLI::App& larch) {
   add_time(command, "--since", "Leave out what is older",
            [arguments](state::WallTime time) { arguments->since = time; });
   add_time(command, "--until", "Leave out what is newer",
-           [arguments](state::WallTime time) { arguments->moment = time; });
+           [arguments](state::WallTime time) { arguments->moment = *(arguments->until = time); });
   command.add_flag("--json", arguments->as_json, "Print one JSON object a line");
   const auto cluster = ClusterOptions::add_to(command);
   command.callback([arguments, cluster] {

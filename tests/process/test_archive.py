@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from archiving import archiving, as_text, restored
+from archiving import Archiver, archiving, as_text, restored
 from cluster import LARCH, larch, wait_for
 from load import clinic_load, lock_holder
 
@@ -207,6 +208,29 @@ def test_what_history_prints_stores_the_same_bytes_again(cluster, archiver):
     cluster.client("kill", "^N")
     cluster.client("load", "--no-header", "--charset", "M", "-", input="\n".join(lines) + "\n")
     assert cluster.client("extract", "--charset", "UTF-8").splitlines()[2:] == before
+
+
+def test_history_lists_what_was_archived_before_the_first_backup(cluster, folder):
+    cluster.client("set", "^FILLER", os.urandom(50_000).hex())  # So that the backup is never done.
+    slow = Archiver(cluster, folder / "backups")
+    slow.argv += ["--rate", "1KiB"]
+    try:
+        slow.start()
+        wait_for(lambda: "archiving the log" in slow.log.read_text(), what="the archive")
+        cluster.client("set", "^A", "early")
+    finally:
+        slow.stop()
+    with archiving(cluster, slow.backups) as archiver:
+        cluster.client("set", "^A", "late")
+        archiver.catch_up()
+    assert [change["what"] for change in archiver.history("^A")] == ['set ^A="early"', 'set ^A="late"']
+
+
+def test_the_latest_moment_of_a_folder_with_no_archive_is_its_newest_backup(cluster, folder):
+    cluster.client("set", "^A", "kept")
+    cluster.admin("backup", folder / "backups")
+    done = larch("recover", "^A", "--from", folder / "backups", "--at", "latest")
+    assert nodes_of(done.stdout) == ['^A="kept"'] and "no archived log" in done.stderr
 
 
 def test_history_lists_the_parts_of_a_transaction_only_if_it_committed(cluster, archiver):

@@ -28,7 +28,7 @@ def words_at_end(archiver):
     return archiver.log.read_text().splitlines()[-1]
 
 
-def lose_archived_writes(cluster, folder):
+def lose_archived_writes(cluster, folder, backs_up=True):
     """Puts the cluster back to a cold copy, and takes backup 2 of its new history. Returns the archiver."""
     backups, cold = folder / "backups", folder / "cold"
 
@@ -49,7 +49,8 @@ def lose_archived_writes(cluster, folder):
     shutil.copytree(cold, cluster.folder)
     boot()
     cluster.client("set", "^A", "new")
-    cluster.admin("backup", backups)
+    if backs_up:
+        cluster.admin("backup", backups)
     return archiver
 
 
@@ -89,6 +90,33 @@ def test_keep_deletes_nothing_from_a_folder_that_has_lost_writes(cluster, folder
     if sign != "mark":
         no_signs = shutil.copytree(archiver.backups, folder / "copy", ignore=shutil.ignore_patterns("log-*"))
         assert "deleted nothing" in cluster.admin("backup", no_signs, "--keep", 1, check=False).stderr
+
+
+def test_a_loss_is_not_taken_for_a_gap_once_the_servers_have_dropped_their_log(cluster, folder):
+    archiver = lose_archived_writes(cluster, folder, backs_up=False)
+    end = archived_through(archiver.backups)
+    for _ in range(3):  # So that no term gives the loss away.
+        wait_for(lambda: cluster.admin("member", "transfer", check=False).returncode == 0)
+    grow_log_past(cluster, end)
+    cluster.admin("backup", "--unfollow")
+    segments = [file for server in cluster.servers.values() for file in server.data.glob("log/*.log")]
+    lines = "".join(f'^BIG({number % 4})="{"x" * 1_000_000}"\n' for number in range(100))
+    wait_for(lambda: cluster.client("load", "--no-header", "-", input=lines)
+             and not any(file.exists() for file in segments), timeout=600)
+    for server in cluster.servers.values():  # As if a day had passed.
+        for kept in server.data.glob("log/*.kept"):
+            kept.unlink(missing_ok=True)
+
+    assert "deleted nothing" in cluster.admin("backup", archiver.backups, "--keep", 1, check=False).stderr
+    assert "changes differ" in larch(*archiver.argv[1:], check=False).stderr
+    assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
+
+
+def test_an_archive_that_has_stopped_does_not_fill_the_operators_record(cluster, folder):
+    archiver = lose_archived_writes(cluster, folder)
+    for _ in range(20):
+        assert larch(*archiver.argv[1:], check=False).returncode == 65
+    assert cluster.admin("history", "--admin").stdout.count("copy the log") < 20
 
 
 def test_keep_deletes_no_lost_writes_after_a_stale_backup_either(cluster, folder):

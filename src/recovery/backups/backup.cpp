@@ -11,6 +11,7 @@
 #include "recovery/log/log_source.h"
 #include "recovery/log/replay.h"
 #include "recovery/lost_writes/parting.h"
+#include "recovery/lost_writes/witnesses.h"
 #include "state/ledger.h"
 #include "storage/files/as_owner.h"
 #include "storage/files/sealed.h"
@@ -263,8 +264,14 @@ std::optional<std::string> holder_of_lost_writes(Callers& callers, const Archive
     }
     return found;
   };
+  const auto is_disowned = [&](const Holding& held) {
+    admin::Client& client = callers.of(backup.source);
+    const Fate fate = fate_by_changes(client, cluster, *held.fingerprint);
+    if (fate != Fate::unknown) return fate == Fate::lost;
+    return held.is_log && cluster.leader && last_report(client, log) == Report::older;
+  };
   holdings.push_back(holding_of(backup));
-  std::optional<std::string> holder = find_parted(holdings, cluster.epochs, in_cluster);
+  std::optional<std::string> holder = find_parted(holdings, cluster.epochs, in_cluster, is_disowned);
   if (holder) storage::write_sealed(mark, *holder);
   return holder;
 }

@@ -12,6 +12,7 @@
 #include "recovery/log/log_archive.h"
 #include "recovery/log/log_source.h"
 #include "recovery/log/secrets.h"
+#include "recovery/lost_writes/witnesses.h"
 #include "server/applier.h"
 #include "storage/files/as_owner.h"
 
@@ -22,6 +23,9 @@ namespace {
 constexpr Duration kAppendPeriod = 200ms;
 constexpr Duration kReportPeriod = 500ms;
 constexpr Duration kReportPatience = 2s;
+// A report replaces the last, which may be the only sign that the cluster has gone back. So one is made only
+// this soon after the cluster's log was seen to carry on from the archive's.
+constexpr Duration kReportsAfterMatch = 10s;
 // Each try has its source flush, and goes on the operators' record.
 constexpr Duration kFirstBackupPause = 5s;
 constexpr Duration kLongestBackupPause = 5min;
@@ -64,8 +68,7 @@ class Follower {
         options_(std::move(options)),
         cluster_(config.cluster_id()),
         writer_(archive.log_folder(cluster_)),
-        source_(config, cluster_),
-        reported_(writer_.head()) {}
+        source_(config, cluster_) {}
 
   [[noreturn]] void run() {
     if (FolderKey* key = archive_.key()) key->listen(archive_.log_folder(cluster_));
@@ -133,6 +136,7 @@ class Follower {
     if (piece.entries.back().index < head.last.index && !piece.has_more) return false;
     if (fingerprint_among(piece.entries, head.last.index) != head.fingerprint)
       stop_at_loss(fmt::format("the cluster's entry {} is not the archive's", head.last.index.value));
+    note_match();
     const auto news = std::span(piece.entries).subspan(head.last.index - piece.entries.front().index + 1);
     if (!news.empty()) append(news);
     return piece.has_more;
@@ -140,18 +144,32 @@ class Follower {
 
   [[noreturn]] void stop_at_loss(const std::string& sign, bool is_sure = true) const {
     writer_.note_parting();
-    throw std::runtime_error(
+    throw ArchiveParted(
         fmt::format("{}, so the cluster {} lost writes that the archive holds. Keep this folder, and follow "
                     "into a new one",
                     sign, is_sure ? "has" : "may have"));
   }
 
+  void ask_witnesses(const admin::ClusterStatus& cluster) {
+    const Fate fate = fate_by_changes(source_.client(), cluster, writer_.head().fingerprint);
+    if (fate == Fate::kept) return;
+    if (fate == Fate::lost) stop_at_loss("the cluster's changes differ from the archive's at its last entry");
+    const Report report = last_report(source_.client(), archive_.log_folder(cluster_));
+    if (report == Report::older)
+      stop_at_loss("the cluster has lost this archive's last report", /*is_sure=*/false);
+    if (report == Report::missing) {
+      stop_at_loss(
+          "the cluster has forgotten this archive, and has nothing left to compare with its last entry",
+          /*is_sure=*/false);
+    }
+  }
+
   void cross_gap() {
-    // With no entry left to compare, only terms and epochs can show a loss.
     const std::vector<consensus::Entry> recent = recent_entries();
     const Term archived = writer_.head().last.term;
     if (recent.back().term < archived) stop_at_loss("the cluster's term is lower than the archive's");
-    if (source_.epochs().may_have_lost(archived, recent.back().term)) {
+    const admin::ClusterStatus cluster = admin::summarize(source_.client().survey());
+    if (cluster.epochs.may_have_lost(archived, recent.back().term)) {
       stop_at_loss(
           "an election was forced or a site promoted, and no server still has the archive's last entry",
           /*is_sure=*/false);
@@ -159,6 +177,7 @@ class Follower {
     // Else a service that is restarted again and again would in the end carry on.
     if (has_parted(archive_.log_folder(cluster_)))
       stop_at_loss("the cluster's log was found to differ from the archive's");
+    ask_witnesses(cluster);
     log::error(
         "no server still has the log after entry {}, so the archive has a gap from {} until a new backup",
         writer_.head().last.index.value, admin::format_time(writer_.head().time));
@@ -182,8 +201,13 @@ class Follower {
     // First, so that a crash repeats entries, and skips none.
     accesses_.append(entries.front().index, entries.back().index, dated.back().time);
     writer_.append(dated, std::move(setbacks), fingerprint);
+    note_match();
+  }
+
+  void note_match() {
     const MutexLock lock(mutex_);
-    reported_ = writer_.head();
+    reported_ = {writer_.head().archive, writer_.head().fingerprint.timed, writer_.head().time};
+    reports_end_ = BootClock::now() + kReportsAfterMatch;
   }
 
   // One without a fingerprint is not known to be of this history.
@@ -232,12 +256,14 @@ class Follower {
   void keep_reporting(const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kReportPeriod)) {
       MutexLock lock(mutex_);
-      const nlohmann::json report{{"archive", reported_.archive},
-                                  {"through", reported_.fingerprint.timed.value},
-                                  {"time", reported_.time.count()}};
+      if (BootClock::now() > reports_end_) continue;
+      const state::Archived report = reported_;
       lock.unlock();
+      const nlohmann::json arguments{
+          {"archive", report.archive}, {"through", report.through.value}, {"time", report.time.count()}};
       try {
-        reports_.call_leader("log_archived", report.dump(), kReportPatience);
+        reports_.call_leader("log_archived", arguments.dump(), kReportPatience);
+        note_acknowledged(archive_.log_folder(cluster_), report);
         lock.lock();
         members_ = reports_.servers();
       } catch (const std::exception& error) {
@@ -256,7 +282,8 @@ class Follower {
   AccessWriter accesses_{archive_.access_folder(cluster_), !config_.audit.charts.empty(), config_.audit.keep};
   admin::Client reports_{config_};
   Mutex mutex_;
-  LogHead reported_ ABSL_GUARDED_BY(mutex_);
+  state::Archived reported_ ABSL_GUARDED_BY(mutex_);
+  Instant reports_end_ ABSL_GUARDED_BY(mutex_);
   std::vector<wire::ServerAddress> members_ ABSL_GUARDED_BY(mutex_);
   std::jthread backer_;
 };

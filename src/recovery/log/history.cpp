@@ -87,6 +87,23 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
   }
 }
 
+void list_changes_before(const Archive& archive, const Backup& first, const Key& root,
+                         const std::function<void(const Change&)>& visit) {
+  const storage::Path log = archive.log_folder(first.cluster);
+  const feed::Files files(changes_in(log));
+  const auto list = [&](const feed::Piece& piece) { for_each_change(piece, root, visit); };
+  const feed::Place end{first.listing.index};
+  for (feed::Place reached{read_log_head(log).began}; reached < end;) {
+    reached = search_changes(files, reached, end, {root}, list);
+    if (reached == end) return;
+    const std::optional<feed::Segment> resumed = files.first_from({reached.entry + 1, 0, 0});
+    const feed::Place next = resumed ? std::min(resumed->after, end) : end;
+    log::warning("the writes of entries {} to {} can't be listed, as they are older than backup {}",
+                 reached.entry.value + 1, next.entry.value, first.number);
+    reached = next;
+  }
+}
+
 void list_acts(const storage::Path& folder, Index first,
                const std::function<void(const state::Act&)>& visit) {
   std::set<state::Act> seen;

@@ -29,6 +29,11 @@ void for_each_change(const feed::Piece& piece, const Key& root,
 void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
                   const std::function<void(const Change&)>& visit);
 
+// The same for the writes that were archived before that backup, the first of its log. Without a backup
+// nothing can be replayed, so it warns of changes that the archive lacks.
+void list_changes_before(const Archive& archive, const Backup& first, const Key& root,
+                         const std::function<void(const Change&)>& visit);
+
 // Visits the operators' actions in the log in that folder, from that entry on, each once.
 void list_acts(const storage::Path& folder, Index first, const std::function<void(const state::Act&)>& visit);
 

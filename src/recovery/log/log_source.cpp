@@ -101,8 +101,6 @@ std::optional<std::string> LogSource::read_changes(const std::string& after) {
   return std::nullopt;
 }
 
-consensus::Epochs LogSource::epochs() { return admin::summarize(client_.survey()).epochs; }
-
 // A restore makes a new cluster, which takes the old one's addresses and the places of its certificates.
 void LogSource::check_cluster() const {
   std::string now;

@@ -31,7 +31,7 @@ class LogSource {
   // One try for the pieces after that position, from the server that gave the last entries. Empty if it has
   // none yet. None if no server that answers will ever have them.
   std::optional<std::string> read_changes(const std::string& after);
-  consensus::Epochs epochs();
+  admin::Client& client() { return client_; }
 
  private:
   void check_cluster() const;

@@ -33,7 +33,7 @@ std::vector<Holding> holdings_of(const Archive& archive, const std::string& clus
     std::ranges::transform(backups, std::back_inserter(holdings), holding_of);
     if (!exists(archive.log_folder(cluster))) return holdings;
     const LogHead head = read_log_head(archive.log_folder(cluster));
-    holdings.push_back({"the archived log", head.last.index});
+    holdings.push_back({.name = "the archived log", .index = head.last.index, .is_log = true});
     if (head.fingerprint.timed) holdings.back().fingerprint = head.fingerprint;
   } catch (const std::runtime_error& error) {
     log::warning("{}", error.what());
@@ -42,7 +42,8 @@ std::vector<Holding> holdings_of(const Archive& archive, const std::string& clus
 }
 
 std::optional<std::string> find_parted(const std::vector<Holding>& holdings, const consensus::Epochs& epochs,
-                                       const std::function<std::optional<Fingerprint>(Index)>& in_cluster) {
+                                       const std::function<std::optional<Fingerprint>(Index)>& in_cluster,
+                                       const std::function<bool(const Holding&)>& is_disowned) {
   for (auto held = holdings.begin(); held != holdings.end(); ++held) {
     const auto went_back = [&](const Holding& later) {
       return later.was_current && is_ahead_of(*held, later);
@@ -53,6 +54,7 @@ std::optional<std::string> find_parted(const std::vector<Holding>& holdings, con
                : std::ranges::any_of(epochs.all, std::bind_front(is_left_by, std::cref(*held)))) {
       return held->name;
     }
+    if (!theirs && held->fingerprint && is_disowned && is_disowned(*held)) return held->name;
   }
   return std::nullopt;
 }

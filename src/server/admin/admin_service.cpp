@@ -45,7 +45,7 @@ bool needs_leader(const std::string& verb) {
   return verb == "member_add" || verb == "member_remove" || verb == "transfer" || verb == "session_end" ||
          verb == "verify_mark" || verb == "revoke" || verb == "record" || verb == "log_archived" ||
          verb == "rights_set" || verb == "backed_up" || verb == "log_forget" || verb == "member_set" ||
-         verb == "site_prefer" || verb == "format_raise";
+         verb == "site_prefer" || verb == "format_raise" || verb == "log_reported";
 }
 
 bool goes_on_copying(const wire::AdminCall& call) {
@@ -194,6 +194,12 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
     if (const std::string words = words_for(call.verb, arguments); !words.empty())
       scribe_.record(now, connection, words, &leader);
   };
+  if (call.verb == "log_reported") {
+    if (!leader.ready()) throw Error(Status::retry, "the leader is busy");
+    const auto& archives = gatekeeper_.standing().archives;
+    const auto found = archives.find(arguments.at("archive"));
+    return nlohmann::json{{"through", found == archives.end() ? 0 : found->second.through.value}}.dump();
+  }
   if (call.verb == "transfer") {
     const ServerId target{arguments.value<uint64_t>("id", 0)};
     if (target != raft_.self()) record();
@@ -309,10 +315,13 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
   }
   if (call.verb == "files_open") {
     scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
-  } else if (call.verb == "log_changes") {
-    scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
-  } else if (call.verb == "log_read") {
-    scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
+  } else if (call.verb == "log_changes" || call.verb == "log_read") {
+    // An archive that fails is started again each second, which must not crowd out the orders.
+    const std::string what = fmt::format("copy the log of server {}", raft_.self().value);
+    if (scribe_.is_news(connection, what))
+      scribe_.record(now, {connection}, state::Act::Kind::extract, what, leader);
+  }
+  if (call.verb == "log_read") {
     const Index last = last_entry_to_give(raft_);
     nlohmann::json arguments = nlohmann::json::parse(call.arguments);
     const Index first{arguments.at("first")};

@@ -19,8 +19,12 @@ constexpr size_t kLinesOfAll = 128;
 }  // namespace
 
 void Scribe::record(Instant now, wire::ConnectionId connection, const std::string& what, LeaderTerm* leader) {
-  if (std::exchange(last_asked_[connection], what) == what) return;
-  add(now, {.certificate = gatekeeper_.certificate_of(connection), .what = what}, leader);
+  if (is_news(connection, what))
+    add(now, {.certificate = gatekeeper_.certificate_of(connection), .what = what}, leader);
+}
+
+bool Scribe::is_news(wire::ConnectionId connection, const std::string& what) {
+  return std::exchange(last_asked_[connection], what) != what;
 }
 
 void Scribe::record(Instant now, Path path, state::Act::Kind kind, const std::string& what,

@@ -28,6 +28,7 @@ class Scribe {
 
   // A tool repeats its call until it is done, so a repeat on the same connection is not another action.
   void record(Instant now, wire::ConnectionId connection, const std::string& what, LeaderTerm* leader);
+  bool is_news(wire::ConnectionId connection, const std::string& what);  // By that rule.
   // For what may come at any rate. Within a minute, repeats and all beyond a limit are only counted.
   void record(Instant now, Path path, state::Act::Kind kind, const std::string& what, LeaderTerm* leader);
   void on_close(wire::ConnectionId connection) { last_asked_.erase(connection); }

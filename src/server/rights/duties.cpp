@@ -13,7 +13,8 @@ Duty duty_for(std::string_view verb) {
     return std::ranges::count(verbs, verb) > 0;
   };
   if (is_among({"status", "release", "sessions", "locks", "acts", "rights", "usage"})) return Duty::watch;
-  if (verb.starts_with("files_") || is_among({"log_read", "log_changes", "log_archived", "backed_up"}))
+  if (verb.starts_with("files_") ||
+      is_among({"log_read", "log_changes", "log_archived", "log_reported", "backed_up"}))
     return Duty::backup;
   return Duty::everything;
 }

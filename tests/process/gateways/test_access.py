@@ -48,6 +48,23 @@ def python(cluster, program):
                    check=True)
 
 
+def test_a_time_that_the_archive_has_not_reached_is_never_answered_with_nobody(cluster, archive):
+    before = archive.catch_up()
+    archive.stop()
+    later = as_text(time.time())
+    cluster.admin("backup", archive.backups)
+    for question, code in (["access", "^PAT"], 3), (["history", "^PAT"], 1), (["history", "--admin"], 1):
+        def ask(*times):
+            return larch(*question, *times, "--from", archive.backups, check=False)
+
+        for option in "--since", "--until":
+            assert ask(option, later).returncode == code
+        assert "nothing later" in ask("--since", before).stderr
+        assert "the archive begins then" in ask("--since", "2020-01-01 12:00").stderr
+        answer = ask("--until", before)
+        assert answer.returncode == 0 and "can be listed" not in answer.stderr
+
+
 @pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
 def test_each_kind_of_m_reference_is_noted_cached_or_not(archive, make_directory, options):
     cases = [('set x=^PAT(1,"name")', {"read ^PAT(1)"}),

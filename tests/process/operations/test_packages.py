@@ -57,6 +57,14 @@ def test_systemd_lets_a_servers_stop_outlast_the_listing_of_a_huge_merge():
     assert minutes and int(minutes[1]) >= 30
 
 
+@pytest.mark.parametrize("name", ["larch-server@", "larch-archive"])
+def test_systemd_lets_a_service_keep_its_notes_and_stay_stopped_at_lost_writes(name):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(harness.ROOT / f"packaging/{name}.service")
+    assert unit["Service"].get("ReadWritePaths") == "-/etc/larch/certs"
+    assert unit["Service"].get("RestartPreventExitStatus") == "65"
+
+
 def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
     (folder / "var/lib/larch").mkdir(parents=True)
     for stand_in in ("getent", "install", "ldconfig", "systemctl"):

@@ -14,6 +14,7 @@
 #include "recovery/backups/verify.h"
 #include "recovery/log/follow.h"
 #include "recovery/log/log_source.h"
+#include "recovery/lost_writes/witnesses.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::recovery {
@@ -171,32 +172,54 @@ TEST_F(Tools, AServerThatRefusesAtOnceDoesNotCutShortTheWaitForAThinLink) {
   EXPECT_EQ(read_log(0s).entries.size(), 1);
 }
 
-// The archive ends at entry 5, in term 7. The servers have dropped that, and are in the parameter's term.
-class AfterAGap : public Tools, public testing::WithParamInterface<uint64_t> {};
+// What servers show that have dropped the archive's last entry, which is 5, of term 7, and was reported.
+struct Signs {
+  uint64_t term = 8;
+  Status changes = Status::view_lost;
+  Line report{Status::invalid};
+};
 
-TEST_P(AfterAGap, TheArchiveStopsIfTheTermShowsALoss) {
-  const auto entry = [](uint64_t index, uint64_t term) {
-    const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{1s}}}}};
-    return consensus::Entry{{index}, {term}, consensus::Payload(codec::encode(contents))};
-  };
-  Archive archive(scratch_ / "backups");
-  storage::make_folder(archive.folder());
-  const storage::Path log = archive.log_folder(config_.cluster_id());
-  LogWriter(log).append({{1s, entry(5, 7)}}, {}, {.term = {7}, .timed = {5}, .time = 1s});
-  serve([entry, term = GetParam()](ServerId /*id*/, const wire::AdminCall& call) {
-    if (call.verb != "log_read") return Line{};
-    const uint64_t first = json::parse(call.arguments).at("first");
-    if (first == 5) return Line{Status::view_lost};
-    // An archive that has carried on is given another entry, which ends the test.
-    return Line{.body = codec::encode(LogPiece{{entry(9, first == 0 ? term : term + 1)}})};
-  });
-  EXPECT_THAT([&] { follow_log(config_, archive, {.patience = 0s}); },
-              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("lost writes")));
-  EXPECT_EQ(read_log_head(log).last.index, Index{5});
-  EXPECT_TRUE(has_parted(log));
+class AfterAGap : public Tools {
+ protected:
+  bool archive_stops(const Signs& signs) {
+    const auto entry = [](uint64_t index, uint64_t term) {
+      const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{1s}}}}};
+      return consensus::Entry{{index}, {term}, consensus::Payload(codec::encode(contents))};
+    };
+    Archive archive(scratch_ / "backups");
+    storage::make_folder(archive.folder());
+    const storage::Path log = archive.log_folder(config_.cluster_id());
+    LogWriter(log).append({{1s, entry(5, 7)}}, {}, {.term = {7}, .timed = {5}, .time = 1s});
+    note_acknowledged(log, {.archive = read_log_head(log).archive, .through = {5}});
+    serve([entry, signs, report = std::make_shared<Line>(signs.report)](ServerId /*id*/,
+                                                                        const wire::AdminCall& call) {
+      if (call.verb == "log_changes") return Line{signs.changes, ""};
+      if (call.verb == "log_archived") report->body = call.arguments;
+      if (call.verb == "log_reported") return *report;
+      if (call.verb != "log_read") return Line{};
+      const uint64_t first = json::parse(call.arguments).at("first");
+      if (first == 5) return Line{Status::view_lost};
+      // An archive that has carried on is given another entry, which ends the test.
+      return Line{.body = codec::encode(LogPiece{{entry(9, first == 0 ? signs.term : signs.term + 1)}})};
+    });
+    EXPECT_THAT([&] { follow_log(config_, archive, {.patience = 0s}); },
+                testing::ThrowsMessage<ArchiveParted>(testing::HasSubstr("lost writes")));
+    EXPECT_TRUE(has_parted(log));
+    return read_log_head(log).last.index == Index{5};
+  }
+  static Line row(uint64_t through) { return {.body = json{{"through", through}}.dump()}; }
+};
+
+TEST_F(AfterAGap, ALowerTermStopsTheArchive) { EXPECT_TRUE(archive_stops({.term = 6})); }
+TEST_F(AfterAGap, SoDoesAForcedElection) { EXPECT_TRUE(archive_stops({.term = 1'000'005})); }
+TEST_F(AfterAGap, SoDoOtherChanges) { EXPECT_TRUE(archive_stops({.changes = Status::conflict})); }
+TEST_F(AfterAGap, SoDoesAnOlderReport) { EXPECT_TRUE(archive_stops({.report = row(4)})); }
+TEST_F(AfterAGap, SoDoesAMissingReport) { EXPECT_TRUE(archive_stops({.report = row(0)})); }
+TEST_F(AfterAGap, ItGoesOnIfTheReportIsThere) { EXPECT_FALSE(archive_stops({.report = row(5)})); }
+TEST_F(AfterAGap, OrIfTheChangesAgree) {
+  EXPECT_FALSE(archive_stops({.changes = Status::ok, .report = row(0)}));
 }
-
-INSTANTIATE_TEST_SUITE_P(OldDisksOrAForcedElection, AfterAGap, testing::Values(6, 1'000'005));
+TEST_F(AfterAGap, OrIfTheLeaderIsTooOldToTell) { EXPECT_FALSE(archive_stops({})); }
 
 }  // namespace
 }  // namespace larch::recovery
