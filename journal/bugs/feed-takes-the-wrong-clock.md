@@ -12,4 +12,6 @@ I first did that only for keepers, as the report suggested, and 442 changes were
 
 **Tests.** `WallClocksTest.UnlessTheLogBearsOneOut`.
 
+**What a new tester broke.** A leader that was paused with both its clocks bore itself out, and a restore to a time had six seconds of later writes. The log is no longer believed once two servers' steady clocks have moved apart. `AMachineThatWasPausedIsNoWitnessForItself`.
+
 **What remains.** The feed doesn't show a span, as when a server starts with two clocks that disagree.

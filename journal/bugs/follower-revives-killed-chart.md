@@ -10,4 +10,6 @@
 
 **Tests.** `test_a_removal_applies_after_what_its_triggers_wrote`, `test_a_move_stops_if_the_order_within_a_trigger_is_unknown`.
 
+**What a new tester broke.** The flag says only that the global has some trigger. So an ordinary index trigger stopped a move for good, and a KILL went behind the writes of a later `ZTRIGGER`, which were lost. A removal now counts as late only if a trigger has its command and its number of subscripts, and a `ZTRIGGER` ends the group. `test_a_removal_that_fires_nothing_applies_in_its_place`.
+
 **What remains.** For a global that spans regions, the sets that are made again after another region's kill still go by each journal's order.

@@ -9,3 +9,5 @@
 **Fix.** One function translates names as the engine does, with every variable and the usual extension. A database that can't be read gives exit 1.
 
 **Tests.** `test_the_check_finds_a_database_as_the_engine_does`.
+
+**What a new tester broke.** It still exited 0 if the global directory itself was missing. That now counts as unread.

@@ -12,6 +12,8 @@ A change that is cut short leaves more keys in one copy than in the other. The o
 
 **Tests.** `test_a_replaced_key_opens_nothing_later_even_with_the_folders_old_keys`, `test_a_change_of_key_that_was_cut_short_is_finished_by_either_key`. The test that changes each file of a folder passes over the archive's public key, which holds no data.
 
+**What a new tester broke.** A check that ran through a change called the archive forged, an archive of 0.10.0 went on with the old key, and an interrupted mend left one copy short. A change is now refused while anything but a listening archive uses the folder, and the same key draws no new one. `test_a_key_is_not_changed_under_a_process_that_would_not_hear_of_it`, `test_a_mend_draws_no_key_so_either_copy_still_serves`.
+
 **Cost.** Release 0.10.0 can't read a folder whose key this one has changed. A block under an earlier key is decrypted once for each later one.
 
-**What remains.** Tables from before the change stay under their key. Whoever has that and can write to the folder can forge files. An archive of 0.10.0 that is running goes on with the old key.
+**What remains.** Tables from before the change stay under their key. Whoever has that and can write to the folder can forge files.

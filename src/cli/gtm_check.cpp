@@ -75,15 +75,17 @@ std::set<std::string> files_of(const fs::path& database) try {
       fmt::format("{} is neither a database file nor a global directory", database.string()));
 }
 
-// The engine's own, unless it has yet to be made.
+// The engine's own. Each engine has a variable, and the other's may be stale.
 std::vector<fs::path> present_directory() {
+  std::vector<fs::path> missing;
   for (const char* variable : {"ydb_gbldir", "gtmgbldir"}) {
     const char* named = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
-    if (named == nullptr) continue;
+    if (named == nullptr || *named == '\0') continue;
     const fs::path path = gtm::gld::translated(named, ".gld");
-    return fs::is_regular_file(path) ? std::vector{path} : std::vector<fs::path>();
+    if (fs::is_regular_file(path)) return {path};
+    missing = {path};
   }
-  return {};
+  return missing;
 }
 
 using Counts = std::map<migration::Concern, size_t>;

@@ -1,6 +1,7 @@
 #include "extract/line_reader.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -12,7 +13,11 @@ namespace larch::extract {
 
 Source source_of(int descriptor) {
   return [descriptor](std::span<char> buffer) {
-    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+    ssize_t size = 0;
+    // Any process that shares a pipe can make it non-blocking.
+    for (pollfd input{descriptor, POLLIN};
+         (size = read(descriptor, buffer.data(), buffer.size())) < 0 && errno == EAGAIN;)
+      poll(&input, 1, -1);
     if (size < 0) throw std::system_error(errno, std::generic_category(), "can't read");
     return static_cast<size_t>(size);
   };

@@ -64,7 +64,7 @@ class Follower {
   std::optional<ScopedLock> against_loads_;
   std::optional<std::string> stored_ = session_.get(kPositionNode);
   Position position_ = first_position();
-  Site site_{open_regions()};
+  Site site_{open_regions(), options_.left_out};
   uint64_t updates_ = 0;
   std::optional<Time> latest_;
   std::future<void> storing_;

@@ -19,6 +19,7 @@ constexpr Forms kKills{4, 5, 6, 13, 14};
 constexpr Forms kSets{7, 8, 9, 15, 16};
 constexpr Forms kZkills{20, 21, 22, 23, 24};
 constexpr std::array<uint8_t, 6> kAboutTriggers{28, 29, 30, 31, 34, 35};
+constexpr std::array<uint8_t, 2> kZtriggers{30, 31};
 constexpr std::array<uint8_t, 3> kFillers{10, 18, 26};
 constexpr uint8_t kEndOfFile = 12;
 constexpr uint8_t kCommit = 17;
@@ -118,12 +119,15 @@ bool is_mistyped_update(std::string_view record, uint32_t offset, uint32_t salt)
 
 std::optional<Record> decode(std::string_view record) {
   const std::optional<Record::Kind> kind = kind_of_update(record);
-  if (!kind && type_of(record) != kCommit) return std::nullopt;
-  Record decoded{kind.value_or(Record::Kind::commit), Time(number_at<uint32_t>(record, 8)),
-                 number_at<uint64_t>(record, 16), number_at<uint64_t>(record, 24)};
-  if (kind) {
+  const bool only_fires = is_one_of(kZtriggers, record);
+  if (!kind && !only_fires && type_of(record) != kCommit) return std::nullopt;
+  Record decoded{kind.value_or(only_fires ? Record::Kind::part : Record::Kind::commit),
+                 Time(number_at<uint32_t>(record, 8)), number_at<uint64_t>(record, 16),
+                 number_at<uint64_t>(record, 24)};
+  if (kind || only_fires) {
     const auto flags = number_at<uint8_t>(record, kKeyOffset + 3);
-    decoded.part = {update_in(record), number_at<uint32_t>(record, 40), (flags & 1) != 0, (flags & 2) != 0};
+    decoded.part = {only_fires ? Set{} : update_in(record), number_at<uint32_t>(record, 40), (flags & 1) != 0,
+                    (flags & 2) != 0, only_fires};
   } else {
     decoded.regions = number_at<uint16_t>(record, 42);
   }

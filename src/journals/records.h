@@ -17,6 +17,7 @@ struct Part {
   uint32_t rank = 0;  // Among its transaction's in all regions.
   bool is_of_trigger = false;
   bool may_fire_triggers = false;  // Its global has some.
+  bool only_fires = false;         // A ZTRIGGER, whose `update` is none.
 };
 
 struct Record {

@@ -37,7 +37,9 @@ RecentSets Region::sets_since(Time time) const {
   Region again(path_, std::max(time, since_), std::nullopt);
   for (const Share* share = nullptr; (share = again.peek()) != nullptr && share->number < next_number_;
        again.take()) {
-    for (const Part& part : share->parts) sets.add(part.update, share->time);
+    for (const Part& part : share->parts) {
+      if (!part.only_fires) sets.add(part.update, share->time);
+    }
   }
   return sets;
 }

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "admin/times.h"
-#include "journals/triggered.h"
 
 namespace larch::journals {
 namespace {
@@ -17,6 +16,16 @@ constexpr Duration kLongestWaitForShares = 1min;
 constexpr Time kSlackOfDates{1};
 
 }  // namespace
+
+Site::Site(Regions regions, Names left_out) : regions_(std::move(regions)), order_(std::move(left_out)) {
+  for (const auto& [database, region] : regions_) {
+    try {
+      order_.add_triggers_of(database);
+    } catch (const std::runtime_error&) {
+      continue;  // The site may be writing those blocks. Any trigger may then fire.
+    }
+  }
+}
 
 std::optional<Transaction> Site::next() {
   const bool looks_at_all = until_next_look_ == 0;
@@ -61,7 +70,7 @@ std::optional<Transaction> Site::take_whole(const Head& first) {
     std::ranges::move(share.parts, std::back_inserter(parts));
   }
   if (parties.size() > 1) std::ranges::stable_sort(parts, {}, &Part::rank);
-  return Transaction{time, in_order_of_effect(std::move(parts), time)};
+  return Transaction{time, order_.arrange(std::move(parts), time)};
 }
 
 RecentSets& Site::recent_of(const Region& region) {
@@ -71,6 +80,7 @@ RecentSets& Site::recent_of(const Region& region) {
 void Site::remember(const Region& region, const Share& share) {
   RecentSets& recent = recent_of(region);
   for (const Part& part : share.parts) {
+    if (part.only_fires) continue;
     const Update& update = part.update;
     recent.add(update, share.time);
     if (std::holds_alternative<Kill>(update)) kills_.try_emplace({&region, key_of(update)}, share.time);

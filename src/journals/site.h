@@ -3,6 +3,7 @@
 #include <map>
 
 #include "journals/region.h"
+#include "journals/triggered.h"
 
 namespace larch::journals {
 
@@ -15,7 +16,7 @@ struct Transaction {
 class Site {
  public:
   using Regions = std::map<std::string, Region>;  // By database file.
-  explicit Site(Regions regions) : regions_(std::move(regions)) {}
+  Site(Regions regions, Names left_out);
 
   // None if there is none for now. Throws std::runtime_error if the rest of one doesn't come.
   std::optional<Transaction> next();
@@ -33,6 +34,7 @@ class Site {
   void note_wait_for(const Share& share);
 
   Regions regions_;
+  TriggerOrder order_;
   std::map<const Region*, RecentSets> recent_;
   std::map<std::pair<const Region*, Key>, Time> kills_;  // The first of each since survivors were taken.
   std::vector<Head> heads_;

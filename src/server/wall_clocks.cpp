@@ -17,6 +17,7 @@ constexpr auto kRemeasureAfter = 5s;
 constexpr auto kForgetAfter = 5min;
 constexpr auto kClockComplaintPeriod = 1min;
 constexpr auto kLookAtLogPeriod = 500ms;
+constexpr auto kDistrustOfLog = 2s;
 constexpr auto kLongestCommit = 500ms;  // From an entry's stamp until a follower hears that it has committed.
 
 template <class T>
@@ -35,15 +36,23 @@ std::optional<wire::ClockReading> WallClocks::reading_for(ServerId peer) {
 
 void WallClocks::on_reading(ServerId peer, const wire::ClockReading& reading) {
   if (options_.wall_clock == nullptr) return;
-  auto& [last_steady, held] = peers_[peer];
+  auto& [last_steady, held, steady_offset] = peers_[peer];
   last_steady = reading.steady;
   const Time now = steady();
   // An echo from the future is of this machine's last boot.
   if (reading.echo <= Time{} || reading.echo > now || reading.wall < Time{}) return;
   const Offset found{reading.wall - now, reading.wall - reading.echo, now};
-  if (!held || now > held->measured + kRemeasureAfter || found.least > held->most ||
-      found.most < held->least || found.most - found.least <= held->most - held->least)
+  if (!held || now > held->measured + kRemeasureAfter || found.is_apart_from(*held) ||
+      found.most - found.least <= held->most - held->least)
     held = found;
+  // One of the two machines has stood still, so our steady clock is no witness, nor is what it has just
+  // dated.
+  const Offset steady_found{reading.steady - now, reading.steady - reading.echo, now};
+  if (steady_offset && steady_found.is_apart_from(*steady_offset, kTolerance)) {
+    logged_offset_.reset();
+    next_look_at_log_ = now + kDistrustOfLog;
+  }
+  steady_offset = steady_found;
 }
 
 std::optional<state::Stamp> WallClocks::stamp_as_leader(const consensus::Membership& membership) {

@@ -44,10 +44,15 @@ class WallClocks {
     Time least{};
     Time most{};
     Time measured{};
+
+    bool is_apart_from(const Offset& other, Time slack = {}) const {
+      return least > other.most + slack || most < other.least - slack;
+    }
   };
   struct Peer {
     Time last_steady{};
     std::optional<Offset> offset;
+    std::optional<Offset> steady_offset;  // The same for its steady clock, by its last reading.
   };
 
   Time steady() const;

@@ -162,6 +162,7 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping, WallTime 
   for (const wire::Credentials& credentials : ping.sessions) {
     Session* session = tables_.sessions.find(credentials);
     if (session != nullptr && !session->ended()) {
+      tables_.sessions.adopt(*session, ping.certificate.value);
       tables_.sessions.set_listener(*session, {attachment, ping.route}, ping.takes_signals.value);
       if (const wire::SignalCounts& counts = session->progress.signals.value; counts != wire::SignalCounts{})
         pong.signals.push_back({session->id, counts});

@@ -287,8 +287,9 @@ struct Ping {
   Since<8, bool> takes_signals;  // An agent that would drop them drops this too.
   Since<8, std::vector<Label>> labels;
   Since<8, Visits> visits;
+  Since<9, CertificateHash> certificate;  // As in an Owner, for sessions from before that had one.
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS(takes_signals, labels, visits)
+  LARCH_ADDED_FIELDS(takes_signals, labels, visits, certificate)
 };
 struct Pong {
   struct Signals {

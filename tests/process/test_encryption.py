@@ -289,6 +289,29 @@ def test_a_replaced_key_opens_nothing_later_even_with_the_folders_old_keys(clust
     assert "all intact" in larch("restore", backups, "--check").stdout
 
 
+def test_a_key_is_not_changed_under_a_process_that_would_not_hear_of_it(folder, key, loaded):
+    change = ["backup", loaded, "--new-key-file", make_key(folder / "new")]
+    with subprocess.Popen([LARCH, "extract", "--from", loaded], stdout=subprocess.PIPE) as reader:
+        reader.stdout.readline()
+        assert "in use" in refusal(*change)
+        reader.communicate()
+    (loaded / "log-old").mkdir()
+    old_archive = os.open(loaded / "log-old", os.O_RDONLY)
+    fcntl.flock(old_archive, fcntl.LOCK_EX)
+    assert "Restart it" in refusal(*change)
+    os.close(old_archive)
+    assert extracted(loaded) == NODES
+
+
+def test_a_mend_draws_no_key_so_either_copy_still_serves(key, loaded):
+    old_copy = (loaded / "folder-key-2").read_bytes()
+    larch("backup", loaded, "--new-key-file", key)
+    larch("load", "--to", loaded, "-", input=CHART)
+    (loaded / "folder-key-2").write_bytes(old_copy)
+    (loaded / "folder-key-1").unlink()
+    assert extracted(loaded, "--backup", 2) == NODES
+
+
 def test_a_change_of_key_that_was_cut_short_is_finished_by_either_key(folder, key, loaded):
     old_copy = (loaded / "folder-key-2").read_bytes()
     new = make_key(folder / "new")

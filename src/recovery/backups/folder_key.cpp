@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <openssl/crypto.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -132,6 +133,8 @@ Secrets read_copies(const Path& folder, const Cipher& wrapping, std::string& fla
     if (!bytes && wrapped && next != nullptr) bytes = next->decrypt(*wrapped);
     Secrets fewer = keys_in(bytes.value_or(""));
     if (fewer.size() > keys.size()) fewer.swap(keys);
+    if (!fewer.empty() && fewer.size() < keys.size())
+      faults += "One copy of the folder's key is out of date. ";
     if (!std::equal(fewer.rbegin(), fewer.rend(), keys.rbegin()))
       throw storage::Damaged(fmt::format("{} or {} is another folder's", copy.string(), kKeyCopies[0]));
   }
@@ -145,6 +148,15 @@ Secrets read_copies(const Path& folder, const Cipher& wrapping, std::string& fla
   if (has_any && !faults.empty())
     flaw = faults + "`larch backup --new-key-file` mends that, also with the same key";
   return keys;
+}
+
+// The folders of their logs. Throws if one that is running doesn't.
+std::vector<Path> archives_that_listen(const Path& folder) {
+  std::vector<Path> logs;
+  for (const Path& each : fs::directory_iterator(folder)) {
+    if (each.filename().native().starts_with("log-") && Handover::is_awaited(each)) logs.push_back(each);
+  }
+  return logs;
 }
 
 void write_copies(const Path& folder, const Secrets& keys, const Cipher& wrapping) {
@@ -182,6 +194,10 @@ void check_outside_encrypted_folders(const Path& place) {
 FolderKey::FolderKey(Path folder, const Path& key_file)
     : folder_(std::move(folder)), wrapping_(wrapping_in(key_file, folder_)) {
   check_not_plain(folder_);
+  if (is_directory(folder_ / kEncryptedFiles)) {
+    against_changes_.emplace(folder_ / kEncryptedFiles, O_RDONLY | O_DIRECTORY);
+    ::flock(against_changes_->descriptor(), LOCK_SH);
+  }
   if (const Secrets keys = read_copies(folder_, wrapping_, flaw_); !keys.empty())
     storage::encrypt_under(folder_, keys);
   if (!flaw_.empty()) log::warning("{}", flaw_);
@@ -218,6 +234,7 @@ void FolderKey::refresh() const {
 void FolderKey::listen(const Path& log_folder) {
   handover_.emplace(log_folder);
   refresh();
+  against_changes_.reset();
 }
 
 void FolderKey::heed() const {
@@ -232,15 +249,20 @@ void FolderKey::change(const Path& folder, const Path& key_file, const Path& new
   if (!is_encrypted(folder)) throw std::runtime_error(folder.string() + " holds no encrypted backups");
   const storage::AsOwner as_owner(folder / kEncryptedFiles);
   const storage::File lock = storage::lock_folder(folder);
+  std::optional<storage::File> against_readers;
+  if (exists(folder / kEncryptedFiles)) against_readers = storage::lock_folder(folder / kEncryptedFiles);
   std::string flaw;
   Secrets keys = read_copies(folder, old_wrapping, flaw, &wrapping);
   if (keys.empty()) throw std::runtime_error(folder.string() + " has no key yet");
-  keys.insert(keys.begin(), storage::random_secret());
+  const bool is_same_key = wrapping.decrypt(old_wrapping.encrypt("a test")).has_value();
+  if (!is_same_key) {
+    archives_that_listen(folder);
+    keys.insert(keys.begin(), storage::random_secret());
+  }
   write_copies(folder, keys, wrapping);
   storage::encrypt_under(folder, keys);
-  for (const fs::directory_entry& each : fs::directory_iterator(folder)) {
-    if (each.path().filename().native().starts_with("log-")) Handover::give(each, bytes_of(keys));
-  }
+  if (keys.size() == 1) return;
+  for (const Path& log : archives_that_listen(folder)) Handover::give(log, bytes_of(keys));
 }
 
 }  // namespace larch::recovery

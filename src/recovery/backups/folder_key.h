@@ -13,7 +13,8 @@ class FolderKey {
   static constexpr const char* kPlainFiles = "files";
   static constexpr const char* kEncryptedFiles = "larch-encrypted";
 
-  // Puts the folder under its key, if it has one yet. Refuses a plain folder, and a wrong key.
+  // Puts the folder under its key, if it has one yet, and keeps that from being changed. Refuses a plain
+  // folder, and a wrong key.
   FolderKey(storage::Path folder, const storage::Path& key_file);
 
   // Gives the folder a key, unless it has one.
@@ -37,6 +38,7 @@ class FolderKey {
   storage::Cipher wrapping_;
   std::string flaw_;
   std::optional<Handover> handover_;
+  std::optional<storage::File> against_changes_;  // Unless it listens.
 };
 
 bool is_encrypted(const storage::Path& folder);

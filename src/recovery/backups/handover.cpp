@@ -1,6 +1,8 @@
 #include "recovery/backups/handover.h"
 
+#include <fcntl.h>
 #include <openssl/evp.h>
+#include <sys/file.h>
 
 #include "base/check.h"
 #include "base/file.h"
@@ -45,13 +47,8 @@ storage::Cipher cipher_between(const KeyPair& own, std::string_view others_half)
   return {{shared}, kGiven};
 }
 
-bool is_locked(const storage::Path& folder) try {
-  storage::lock_folder(folder);
-  return false;
-} catch (const std::system_error&) {
-  throw;
-} catch (const std::runtime_error&) {
-  return true;
+bool is_locked(const storage::Path& path) {
+  return exists(path) && ::flock(storage::File::raw(path, O_RDONLY).descriptor(), LOCK_SH | LOCK_NB) != 0;
 }
 
 }  // namespace
@@ -59,6 +56,8 @@ bool is_locked(const storage::Path& folder) try {
 Handover::Handover(storage::Path log_folder) : log_folder_(std::move(log_folder)), pair_(new_pair()) {
   remove(log_folder_ / kGiven);
   storage::write_sealed(log_folder_ / kPublicHalf, public_half_of(pair_));
+  public_half_ = storage::File::raw(log_folder_ / kPublicHalf, O_RDWR);
+  ::flock(public_half_.descriptor(), LOCK_EX);
 }
 
 std::string Handover::take() const {
@@ -69,8 +68,14 @@ std::string Handover::take() const {
   return cipher.decrypt(given.substr(kPublicBytes)).value_or("");
 }
 
+bool Handover::is_awaited(const storage::Path& log_folder) {
+  if (is_locked(log_folder / kPublicHalf)) return true;
+  if (!is_locked(log_folder)) return false;
+  throw std::runtime_error("the archive at " + log_folder.string() +
+                           " can't take a new key. Restart it with this release, and then try again");
+}
+
 void Handover::give(const storage::Path& log_folder, std::string_view keys) {
-  if (!exists(log_folder / kPublicHalf) || !is_locked(log_folder)) return;
   const KeyPair own = new_pair();
   const storage::Cipher cipher = cipher_between(own, storage::read_sealed(log_folder / kPublicHalf));
   replace_file(log_folder / kGiven, public_half_of(own) + cipher.encrypt(keys),

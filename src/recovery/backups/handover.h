@@ -17,12 +17,14 @@ class Handover {
   // Empty until some have been given.
   std::string take() const;
 
-  // To the archive that is running there, if any.
+  // Whether an archive is running there. Throws if one is that would not take them.
+  static bool is_awaited(const storage::Path& log_folder);
   static void give(const storage::Path& log_folder, std::string_view keys);
 
  private:
   storage::Path log_folder_;
   std::shared_ptr<evp_pkey_st> pair_;
+  storage::File public_half_;  // Locked, which tells it from an earlier process's.
 };
 
 }  // namespace larch::recovery

@@ -118,9 +118,10 @@ void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* 
       message = wire::Request(std::move(*request));
   } else if (auto* attach = std::get_if<wire::Attach>(&message)) {
     attach->rights = rights;
-  } else if (auto* open = std::get_if<wire::Open>(&message); open != nullptr && format_ >= state::kFormat9) {
-    const std::string certificate = gatekeeper_.certificate_of(path);
-    open->owner.certificate = {XXH3_64bits(certificate.data(), certificate.size())};
+  } else if (auto* open = std::get_if<wire::Open>(&message)) {
+    open->owner.certificate = {certificate_of(path)};
+  } else if (auto* ping = std::get_if<wire::Ping>(&message)) {
+    ping->certificate = {certificate_of(path)};
   } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
     reads->came_by = {path.connection.value, path.channel.value};
     if (rights) screen(now, path, rights, *reads, leader);
@@ -185,6 +186,12 @@ std::optional<Result> Warden::denial_of(Instant now, Path path, const std::vecto
     }
   }
   return std::nullopt;
+}
+
+wire::CertificateHash Warden::certificate_of(Path path) const {
+  if (format_ < state::kFormat9) return 0;
+  const std::string name = gatekeeper_.certificate_of(path);
+  return XXH3_64bits(name.data(), name.size());
 }
 
 void Warden::record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader) {

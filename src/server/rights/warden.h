@@ -16,8 +16,8 @@ class Warden {
       : gatekeeper_(gatekeeper), scribe_(scribe), counters_(counters), sessions_(sessions), format_(format) {}
 
   // Every server calls this before it does anything else with the message. Reads and an Attach get their
-  // `rights`, and an Open its `certificate`. On the leader a forbidden request becomes a refusal, which is
-  // logged and so uses up its number.
+  // `rights`, and an Open or a Ping its `certificate`. On the leader a forbidden request becomes a refusal,
+  // which is logged and so uses up its number.
   void screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader);
   // A keeper's deposits are logged unscreened if the leader is lost.
   bool admits(Path path, wire::Deposit& deposit) const;
@@ -28,6 +28,7 @@ class Warden {
   void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
   // False if it is changed, and so no longer as its keepers have it.
   bool screen(Instant now, Path path, const RightsPtr& rights, wire::Request& request, LeaderTerm& leader);
+  wire::CertificateHash certificate_of(Path path) const;
   void record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader);
 
   const Gatekeeper& gatekeeper_;

@@ -315,6 +315,14 @@ void SessionTable::save() {
   changed_.clear();
 }
 
+void SessionTable::adopt(Session& session, wire::CertificateHash certificate) {
+  if (certificate == 0 || ledger_.format() < kFormat9 || session.identity.owner.certificate.value != 0)
+    return;
+  session.identity.owner.certificate = {certificate};
+  shares_.charge_to(session.id, certificate);
+  ledger_.put(session.identity_table, session.id, session.identity);
+}
+
 void SessionTable::set_label(Session& session, std::string_view label) {
   LARCH_CHECK(!session.ended());
   label = label.substr(0, wire::kMaxLabelBytes);
@@ -350,7 +358,7 @@ Session& SessionTable::add(SessionId id, Session::Identity identity, Table table
   session.secret = SecretCheck(identity.digest);
   session.identity_table = table;
   session.identity = std::move(identity);
-  shares_.on_open(id, session.identity.owner.certificate.value);
+  shares_.charge_to(id, session.identity.owner.certificate.value);
   by_nonce_and_secret_[{session.identity.nonce, session.identity.digest}] = &session;
   return session;
 }

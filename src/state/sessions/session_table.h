@@ -119,7 +119,8 @@ class SessionTable {
     wire::SignalCounts& counts = change(session).signals.value;
     ++(signal == JobSignal::stop ? counts.stops : counts.interrupts);
   }
-  void set_label(Session& session, std::string_view label);  // It is cut to its limit.
+  void adopt(Session& session, wire::CertificateHash certificate);  // Unless it has one.
+  void set_label(Session& session, std::string_view label);         // It is cut to its limit.
   void end(Session& session, Phase how, ClusterTime now);
   std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.
   std::optional<ClusterTime> next_lapse() const;

@@ -5,23 +5,33 @@
 
 namespace larch::state {
 
+void Shares::charge_to(SessionId session, wire::CertificateHash certificate) {
+  const Amounts had = accounts_[session].amounts;
+  for (size_t stock = 0; stock < had.size(); ++stock)
+    give_back(session, static_cast<Stock>(stock), had[stock]);
+  accounts_[session].certificate = certificate;
+  for (size_t stock = 0; stock < had.size(); ++stock) take(session, static_cast<Stock>(stock), had[stock]);
+}
+
 wire::CertificateHash Shares::certificate_of(SessionId session) const {
-  const auto found = certificates_.find(session);
-  return found == certificates_.end() ? 0 : found->second;
+  const auto found = accounts_.find(session);
+  return found == accounts_.end() ? 0 : found->second.certificate;
 }
 
 void Shares::take(SessionId session, Stock stock, size_t amount) {
   if (amount == 0) return;
-  amounts_[certificate_of(session)][static_cast<size_t>(stock)] += amount;
-  totals_[static_cast<size_t>(stock)] += amount;
+  Account& account = accounts_[session];
+  for (Amounts* each : {&account.amounts, &amounts_[account.certificate], &totals_})
+    (*each)[static_cast<size_t>(stock)] += amount;
 }
 
 void Shares::give_back(SessionId session, Stock stock, size_t amount) {
   if (amount == 0) return;
-  const auto own = amounts_.find(certificate_of(session));
-  LARCH_CHECK(own != amounts_.end() && own->second[static_cast<size_t>(stock)] >= amount);
-  own->second[static_cast<size_t>(stock)] -= amount;
-  totals_[static_cast<size_t>(stock)] -= amount;
+  Account& account = accounts_.at(session);
+  LARCH_CHECK(account.amounts[static_cast<size_t>(stock)] >= amount);
+  const auto own = amounts_.find(account.certificate);
+  for (Amounts* each : {&account.amounts, &own->second, &totals_})
+    (*each)[static_cast<size_t>(stock)] -= amount;
   if (own->second == Amounts{}) amounts_.erase(own);
 }
 

@@ -21,8 +21,8 @@ class Shares {
  public:
   explicit Shares(const Ledger& ledger) : ledger_(ledger) {}
 
-  void on_open(SessionId session, wire::CertificateHash certificate) { certificates_[session] = certificate; }
-  void forget(SessionId session) { certificates_.erase(session); }
+  void charge_to(SessionId session, wire::CertificateHash certificate);  // With what it has already.
+  void forget(SessionId session) { accounts_.erase(session); }
   wire::CertificateHash certificate_of(SessionId session) const;
 
   void take(SessionId session, Stock stock, size_t amount);
@@ -36,8 +36,13 @@ class Shares {
  private:
   using Amounts = std::array<size_t, static_cast<size_t>(Stock::views) + 1>;
 
+  struct Account {
+    wire::CertificateHash certificate = 0;
+    Amounts amounts{};
+  };
+
   const Ledger& ledger_;
-  absl::flat_hash_map<SessionId, wire::CertificateHash> certificates_;
+  absl::flat_hash_map<SessionId, Account> accounts_;
   absl::flat_hash_map<wire::CertificateHash, Amounts> amounts_;  // Of those that have anything.
   Amounts totals_{};
 };

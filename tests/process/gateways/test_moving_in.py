@@ -438,12 +438,25 @@ def test_a_removal_applies_after_what_its_triggers_wrote(cluster, site):
     assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
 
 
+def test_a_removal_that_fires_nothing_applies_in_its_place(cluster, site):
+    change_triggers(site,
+                    '+^A(id=:,0) -commands=set,kill -name=Index -xecute="kill ^A(0,1,id) set ^A(0,1,id)=1"',
+                    '+^B(id=:) -commands=ztrigger -name=Build -xecute="set ^B(id,1,1)=1"',
+                    '+^B(id=:,1) -commands=kill -name=Note -xecute="set ^FAR(id)=1"')
+    site.run("set ^A(7,0)=1,^A(7,0)=2,^B(7)=1,^B(7,1,1)=0")
+    site.run("tstart  kill ^B(7,1) ztrigger ^B(7) tcommit")
+    site.run("ztrigger ^B(8)")
+    assert follow(cluster, site, "--drop-triggers", "Index,Build,Note").returncode == 0
+    assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
+
+
 def test_a_move_stops_if_the_order_within_a_trigger_is_unknown(cluster, site):
     change_triggers(site, '+^A(id=:) -commands=kill -name=Inner -xecute="set ^A(id,1)=1"',
                     '+^B(id=:) -commands=set -name=Outer -xecute="kill ^A(id)"')
     site.run("set ^A(1)=1,^B(1)=1")
     assert "which took effect last" in follow(cluster, site, "--drop-triggers", "Inner,Outer").stderr
     assert cluster.client("data", "^A(1,1)") == "0"
+    assert follow(cluster, site, "--drop-triggers", "Inner,Outer", "--except", "A").returncode == 0
 
 
 def test_a_move_does_not_begin_until_every_trigger_is_named(cluster, site):
@@ -519,7 +532,11 @@ def test_the_check_finds_a_database_as_the_engine_does(site, name):
         return larch("gtm-check", "plain.m", env=site.environment, cwd=site.folder, check=False)
 
     assert check().returncode == 4 and 'trigger: "ByName"' in check().stdout
+    site.environment["ydb_gbldir"] = "gone.gld"
+    assert check().returncode == 4
     (site.folder / "far.dat").unlink()
+    assert check().returncode == 1
+    (site.folder / "site.gld").unlink()
     assert check().returncode == 1
 
 

@@ -62,3 +62,14 @@ def test_nor_does_a_commands_output(cluster):
     with reader, writer, process:
         writer.close()
         assert reader.read().endswith(nodes.encode()) and process.wait() == 0
+
+
+def test_nor_does_its_input(cluster):
+    reader, writer = os.pipe()
+    os.set_blocking(reader, False)
+    with subprocess.Popen([LARCH, "shell"], stdin=reader, env=cluster.environment()) as shell:
+        with open(reader), open(writer, "w") as lines:
+            for number in 1, 2:
+                print(f"set ^A({number})=1", file=lines, flush=True)
+                wait_for(lambda: cluster.client("data", f"^A({number})") == "1", what="the line")
+        assert shell.wait() == 0

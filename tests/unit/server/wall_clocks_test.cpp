@@ -17,10 +17,11 @@ constexpr size_t kServers = 5;
 // Options takes plain functions.
 WallTime true_time;
 std::array<WallTime, kServers> ahead;
+std::array<WallTime, kServers> paused;  // With both its clocks.
 template <size_t kServer>
 Options options_of() {
-  return {.wall_clock = [] { return true_time + ahead[kServer]; },
-          .steady_clock = [] { return Instant(true_time - kServer * 1h); }};
+  return {.wall_clock = [] { return true_time + ahead[kServer] - paused[kServer]; },
+          .steady_clock = [] { return Instant(true_time - kServer * 1h - paused[kServer]); }};
 }
 
 // Server 0 leads.
@@ -28,7 +29,7 @@ class WallClocksTest : public testing::Test {
  protected:
   WallClocksTest() {
     true_time = 1000h;
-    ahead = {};
+    ahead = paused = {};
     for (size_t server = 0; server < kServers; ++server) clocks_.emplace_back(id(server), options_[server]);
   }
 
@@ -129,6 +130,20 @@ TEST_F(WallClocksTest, UnlessTheLogBearsOneOut) {
   ahead = {-1h, 1h};
   exchange({1});
   expect_doubt(clocks_[1].stamp_as_follower(id(0)).value());
+}
+
+TEST_F(WallClocksTest, AMachineThatWasPausedIsNoWitnessForItself) {
+  const auto commit = [&] {
+    const state::Entry sure{.inputs = {{{}, state::Note{state::Stamp{options_[0].wall_clock()}}}}};
+    clocks_[0].on_committed({.payload = consensus::Payload(codec::encode(sure))});
+  };
+  exchange({1});
+  commit();
+  true_time += 2h;
+  paused[0] = 2h - 1s;
+  exchange({1});
+  commit();  // Of an entry that was dated before it heard the other.
+  expect_doubt(stamp());
 }
 
 TEST_F(WallClocksTest, AFollowerDatesNothingByItsOwnClockAlone) {

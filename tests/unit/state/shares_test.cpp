@@ -76,6 +76,19 @@ TEST_P(SharedTable, WhatIsGivenBackCountsNoLonger) {
   EXPECT_NEAR(hoard(1), at_first, 1);
 }
 
+TEST_P(SharedTable, AnOlderSessionIsChargedToTheCertificateThatRenewsIt) {
+  begin(kFormat8);
+  hoard(0);
+  driver.apply({{kAttachment, RaiseFormat{kFormat9}}});
+  wire::Ping ping{.certificate = {1}};
+  for (const Client& client : clients) ping.sessions.push_back(client.credentials);
+  driver.apply({{kAttachment, ping}});
+  for (int start = 0; start < 2; ++start, driver.restart()) {
+    EXPECT_FALSE(takes_more(1));
+    EXPECT_TRUE(takes_more(0));
+  }
+}
+
 TEST_P(SharedTable, OldEntriesFindNoReserve) {
   begin(kFormat8);
   hoard(1);
