@@ -406,7 +406,8 @@ QueuedCall Session::take_front() {
   }
   if (!result.ok()) return call;
   if (call.is<CloseSession>()) end(Phase::closed, closed());
-  if (const auto* lock = call.command<Lock>(); lock != nullptr && !grants_berth(result)) {
+  if (const auto* lock = call.command<Lock>();
+      lock != nullptr && !(lock->is_berth.value && grants_berth(result))) {
     LARCH_CHECK(!locks_.has_rival(*lock, call.holder.id));
     locks_.on_granted(*lock, result, call.serial, call.is_orphan, call.holder);
     // Its caller may never see the grant.

@@ -68,9 +68,15 @@ std::string converse(SimulatedEngine& engine, Frame type, const std::vector<Key>
   return reply;
 }
 
+// A lock call that waits behind those is as good as on its way.
+void note_unanswered(SimulatedEngine& engine) {
+  if (engine.unanswered > 0) engine.lock_asked = std::min(engine.lock_asked, engine.host.now());
+}
+
 void begin_next_attempt(SimulatedEngine& engine) {
   SimulatedEngine::LockCommand& command = engine.memory.command;
   command.is_between_attempts = false;
+  note_unanswered(engine);
   engine.memory.variables.out_of_time = 0;
   if (command.deadline == kNever) return;
   command.timeout = std::max<Duration>(command.deadline - engine.host.now(), 1ms);
@@ -200,8 +206,8 @@ bool Mumps::lock(const std::vector<Key>& names, std::optional<Duration> timeout)
       begin_next_attempt(engine);
     } else {
       begin_lock_command(engine, Frame::lock, is_resumed, timeout);
-      // What it sends would have to wait for those.
-      engine.lock_asked = engine.unanswered > 0 ? engine.host.now() : kNever;
+      engine.lock_asked = kNever;
+      note_unanswered(engine);
     }
     while (converse(engine, Frame::lock, names) != gnp::lock_reply(gnp::LockReply::granted)) {
       if (!std::exchange(command.is_unanswered, false) && engine.memory.variables.out_of_time != 0) {
