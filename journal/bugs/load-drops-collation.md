@@ -12,4 +12,4 @@
 
 **Cost.** A site that loaded such a global only to kill it, and follow with `--except`, must extract without it, or drop the header.
 
-**What is left.** Triggers leave no sign in an extract, nor does a collation under which today's nodes happen to be in Larch's order. Only `gtm-check` can find those.
+**What is left.** Triggers leave no sign in an extract, nor does a collation under which today's nodes happen to be in Larch's order. Only `gtm-check` can find those. `test_a_load_says_that_the_sites_triggers_are_left_behind` is an expected failure.

@@ -191,6 +191,15 @@ def test_a_line_of_a_go_value_that_sorts_between_its_neighbours_is_no_node(share
     promised(larch("load", folder / "site", env=shared.environment(), check=False).returncode == 1)
 
 
+@known_issue("an extract has no sign of triggers")
+def test_a_load_says_that_the_sites_triggers_are_left_behind(shared, gtm, folder):
+    (folder / "index.trg").write_text('+^PAT(id=:) -commands=S -xecute="set ^IDX(id)=1"\n')
+    gtm("mumps", "-run", "%XCMD", "set ^PAT(1)=1")
+    gtm("mupip", "trigger", "-triggerfile=index.trg")
+    gtm("mupip", "extract", "-format=zwr", "site")
+    promised("trigger" in larch("load", folder / "site", env=shared.environment(), check=False).stderr)
+
+
 def test_an_extract_of_nothing_loads(run):
     """YottaDB refused a header with no records after it."""
     for extract in [b"Another tool's export\n2020-02-02 10:00:00 ZWR\n", run("extract", "^Nothing").stdout]:
