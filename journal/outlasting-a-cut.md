@@ -35,7 +35,7 @@ To the process, a long cut is then the same as a long time with no leader, which
 
 ## What it costs
 
-A killed process seems alive for 15 minutes, and keeps its views. A write that it had sent, and that only a keeper got, can apply at a failover within that time, and not just within 10 s. So the option is off by default.
+A killed process seems alive for 15 minutes, and keeps its views. A write that it had sent, and that only a keeper got, can apply at a failover within that time, and not just within 10 s. So the option is off by default. [The write](bugs/dead-reopen-job-writes-later.md) was ended later, and [the killed process](bugs/killed-reopen-job-seems-alive.md) unless its machine dies too.
 
 A silent session costs one changed row every 10 s, which is a tenth of what its pings did.
 

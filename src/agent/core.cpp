@@ -69,7 +69,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
       return fmt::format("a message holds from 1 to {} reads", wire::kMaxReadsInMessage);
     }
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
-    if (ping->sessions.size() > wire::kMaxSessionsInPing) {
+    if (ping->sessions.size() + ping->dead.value.size() > wire::kMaxSessionsInPing) {
       return fmt::format("a ping names at most {} sessions", wire::kMaxSessionsInPing);
     }
   } else if (!std::holds_alternative<wire::Request>(message) &&
@@ -471,6 +471,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
 }
 
 void Core::on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping) {
+  if (ping.has_only_notes()) return;  // It renews nothing, and will be sent again.
   ping.route = client.route;
   if (uplink_.takes_pings() && uplink_.backlog() < kFullBytes) uplink_.forward_ping(now, ping);
   client.ping = std::move(ping);

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "agent/core.h"
+#include "agent/probate.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "gateway/omi/port/listener.h"
@@ -60,6 +61,7 @@ void run(const config::Config& config) {
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);
+  const Probate probate(config.agent.socket, config.agent.socket_mode);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto port = serve_omi(config.agent);
   const metrics::Exporter exporter(

@@ -13,6 +13,7 @@ enum class Bug {
   expire_early,
   keep_short_leases,
   reprieve_holder,
+  keep_deposits_of_reprieved,
   heed_one_agent,
   lease_unlisted,
   await_one_holder,

@@ -30,6 +30,10 @@ class AppliedSessions {
     const auto found = open_.find(session.id);
     return found != open_.end() && found->second.secret.accepts(session.secret);
   }
+  bool may_outlast_lease(SessionId session) const {
+    const auto found = open_.find(session);
+    return found != open_.end() && found->second.wants_reprieves;
+  }
   bool contains(SessionId session) const { return open_.contains(session); }
   // False for one that an unapplied entry may open, and after a reset for those newer than every open one.
   bool has_ended(SessionId session) const { return session <= newest_ && !contains(session); }

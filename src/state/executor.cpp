@@ -175,6 +175,11 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping, WallTime 
       tables_.sessions.renew(*session, tables_.now);
     }
   }
+  for (const wire::Credentials& credentials : ping.dead.value) {
+    Session* session = tables_.sessions.find(credentials);
+    if (session != nullptr && session->progress.wants_reprieves.value)
+      tables_.sessions.refuse_renewals(*session);
+  }
   for (const wire::Ping::Label& label : ping.labels.value) {
     Session* session = tables_.sessions.find(label.session);
     if (session != nullptr && !session->ended() && session->progress.used == label.after &&

@@ -59,6 +59,7 @@ struct OpenSession {
   SecretCheck secret;
   ClientHash client = 0;
   RequestNumber used;
+  bool wants_reprieves = false;
 };
 
 // The large ones among a session's stored replies.

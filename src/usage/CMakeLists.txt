@@ -1,1 +1,1 @@
-larch_library(usage larch_wire)
+larch_library(usage larch_net)

@@ -1,5 +1,6 @@
 #include "usage/trail.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -12,6 +13,9 @@ namespace {
 
 constexpr size_t kBytesPerTouch = 8;  // Beside its texts.
 constexpr size_t kBytesPerVisit = 1024;
+// Notes share a thin link with all else, and a copy that is still on its way must not be sent again.
+constexpr Duration kPatiencePerKilobyte = 250ms;
+constexpr int kMostDoublings = 4;
 constexpr size_t kUnloggedBytes = 64 << 10;
 
 // Empty unless the key is in a chart under that root.
@@ -21,6 +25,12 @@ std::string_view chart_of(const Key& root, std::string_view key) {
 }
 
 }  // namespace
+
+void Trail::on_opened(SessionId session, const wire::Owner& owner) {
+  const MutexLock lock(mutex_);
+  session_ = session;
+  owner_ = owner;
+}
 
 void Trail::set_label(const std::string& label) {
   const MutexLock lock(mutex_);
@@ -37,7 +47,10 @@ void Trail::note_read(const Terms& terms, const Read& read, const Result& answer
                  [&](const Data& data) { note_node(terms, data.key.bytes); },
                  // A step from one chart to the next shows nothing of either.
                  [&](const Order& order) { note_node(terms, order.key.bytes, /*least_beyond_chart=*/1); },
-                 [&](const Query& /*query*/) { note_node(terms, answer.key.bytes); }};
+                 [&](const Query& query) {
+                   note_node(terms, query.key.bytes, /*least_beyond_chart=*/query.reverse ? 1 : 0);
+                   note_node(terms, answer.key.bytes);
+                 }};
   const auto claimed = [&](const Claim& claim) {
     if (!answer.value || claim.questions.empty()) return;
     const std::vector<Read> questions = ReadList::unpack(claim.questions, kMaxClaimedReads);
@@ -96,6 +109,7 @@ void Trail::note_subtree(const Terms& terms, const Key& key) const {
 
 // A page skips no chart, so its ends stand for it.
 void Trail::note_page(const Terms& terms, const Page& page, const Nodes& nodes) const {
+  note_node(terms, page.root.bytes);  // That there is nothing is an answer too.
   for (const Key& root : terms.roots) {
     if (!root.contains(page.root) && !page.root.contains(root)) continue;
     if (!page.values && page.scope == Scope::children && page.root == root) continue;  // As with an Order.
@@ -120,7 +134,9 @@ void Trail::note(const Terms& terms, const Key& root, std::string_view first, st
   if (open_bytes_ < kExactBytes) {
     const Touch touch{
         std::string(label), terms.is_write, /*is_vague=*/false, {std::string(first)}, {std::string(last)}};
-    if (open_.insert(touch).second) open_bytes_ += bytes;
+    if (!open_.insert(touch).second) return;
+    open_bytes_ += bytes;
+    bequeath({touch});
     return;
   }
   // Now there is only one more for each label and root, and in the end only for each root.
@@ -131,6 +147,7 @@ void Trail::note(const Terms& terms, const Key& root, std::string_view first, st
     wide = {
         std::string(label), terms.is_write, /*is_vague=*/true, {std::string(first)}, {std::string(first)}};
     open_bytes_ += bytes + first.size();
+    bequeath({{std::string(label), terms.is_write, /*is_vague=*/true, root}});
   }
   if (last.empty()) last = first;
   const auto move_end = [&](Key& end, std::string_view to) {
@@ -143,14 +160,28 @@ void Trail::note(const Terms& terms, const Key& root, std::string_view first, st
   if (wide.last != root && (last == root.bytes || last > wide.last.bytes)) move_end(wide.last, last);
 }
 
+void Trail::bequeath(std::vector<Touch> touches) const {
+  if (wills_ == nullptr) return;
+  Clause clause{.noted = {.session = session_, .number = last_number_ + 1, .touches = std::move(touches)}};
+  if (!will_) {
+    will_ = wills_->join();
+    clause.noted.owner = owner_;
+  }
+  will_->add(std::move(clause));
+}
+
 void Trail::end_period(Instant now) {
   const Instant began = std::exchange(began_, now);
   const MutexLock lock(mutex_);
   LARCH_CHECK(open_.empty() == (open_bytes_ == 0) && (vague_.empty() || open_bytes_ >= kExactBytes));
   if (open_.empty()) return;
   if (unlogged_.empty()) resend_at_ = {};
-  unlogged_.push_back(
-      {++last_number_, began, now, {open_.begin(), open_.end()}, kBytesPerVisit + open_bytes_});
+  unlogged_.push_back({++last_number_,
+                       began,
+                       now,
+                       {open_.begin(), open_.end()},
+                       kBytesPerVisit + open_bytes_,
+                       std::exchange(will_, {}).value_or(Will::Share())});
   for (auto& [kind, touch] : std::exchange(vague_, {})) unlogged_.back().touches.push_back(std::move(touch));
   open_.clear();
   open_bytes_ = 0;
@@ -161,23 +192,26 @@ void Trail::end_period(Instant now) {
 void Trail::on_tick(Instant now) {
   size_t bytes = 0;
   for (const Unlogged& visit : unlogged_) bytes += visit.bytes;
-  if (bytes < kUnloggedBytes) end_period(now);
+  if (bytes < kUnloggedBytes) return end_period(now);
+  const MutexLock lock(mutex_);
+  if (will_) bequeath({});  // Its charts may have been touched again until now.
 }
 
-uint64_t Trail::send(Instant now, SessionId session, const wire::Owner& owner, bool is_last,
-                     wire::Visits& out) {
+uint64_t Trail::send(Instant now, bool is_last, wire::Visits& out) {
   if (is_last) end_period(now);
   if (unlogged_.empty() || (now < resend_at_ && !is_last)) return 0;
-  LARCH_CHECK(session && unlogged_.back().number == last_number_);
-  resend_at_ = now + kPatience;
-  for (const auto& [number, began, ended, touches, bytes] : unlogged_) {
-    Visit visit{session, number, owner, now - began, now - ended, touches};
+  LARCH_CHECK(session_ && unlogged_.back().number == last_number_);
+  Duration patience = kPatience * (1 << std::min(sendings_++, kMostDoublings));
+  for (const auto& [number, began, ended, touches, bytes, will] : unlogged_) {
+    patience += kPatiencePerKilobyte * static_cast<int64_t>((bytes - kBytesPerVisit) >> 10);
+    Visit visit{session_, number, owner_, now - began, now - ended, touches};
     if (dated_.date != 0us) {
       visit.sent_from = dated_.date + std::chrono::floor<std::chrono::microseconds>(now - dated_.answered);
       visit.sent_by = dated_.date + std::chrono::ceil<std::chrono::microseconds>(now - dated_.sent);
     }
     out.encoded.push_back(codec::encode(visit));
   }
+  resend_at_ = now + std::min(patience, kLongestPatience);
   if (planted(Bug::send_visits_once)) unlogged_.clear();
   return last_number_;
 }
@@ -193,8 +227,16 @@ void Trail::on_dated(std::chrono::microseconds date, Instant sent, Instant answe
 
 void Trail::on_logged(uint64_t number) {
   LARCH_CHECK(number <= last_number_);
-  if (std::erase_if(unlogged_, [&](const Unlogged& visit) { return visit.number <= number; }) > 0)
-    resend_at_ = {};
+  const auto later = std::ranges::upper_bound(unlogged_, number, {}, &Unlogged::number);
+  if (later == unlogged_.begin()) return;
+  std::for_each(unlogged_.begin(), later, [](Unlogged& visit) { visit.will.settle(); });
+  unlogged_.erase(unlogged_.begin(), later);
+  on_lost();
+}
+
+void Trail::on_lost() {
+  resend_at_ = {};
+  sendings_ = 0;
 }
 
 }  // namespace larch::usage

@@ -6,50 +6,24 @@
 #include <set>
 
 #include "base/threads/mutex.h"
-#include "wire/session_messages.h"
+#include "usage/will.h"
 
 namespace larch::usage {
 
-// Each child of these nodes is a *chart*.
-using ChartRoots = std::vector<Key>;
-
-// A session has read or written every chart from `first` through `last`. A root stands for all its charts.
-struct Touch {
-  std::string label;
-  bool is_write = false;
-  bool is_vague = false;  // It has touched only some of them, which were too many to note.
-  Key first;
-  Key last;  // It may be empty if it is the same.
-  LARCH_OPEN_FIELDS(label, is_write, is_vague, first, last)
-  auto operator<=>(const Touch&) const = default;
-
-  Span span() const { return {first.bytes, Span::subtree(last.empty() ? first : last).end}; }
-};
-
-// What a session has touched in one period, as in wire::Visits.
-struct Visit {
-  SessionId session;
-  uint64_t number = 0;  // Rising, in a session. One may be logged more than once.
-  wire::Owner owner;
-  Duration began_ago{};  // When it was sent.
-  Duration ended_ago{};
-  std::vector<Touch> touches;
-  // It was sent between these, by the clock that dates the log. Zero if that is unknown.
-  std::chrono::microseconds sent_from{};
-  std::chrono::microseconds sent_by{};
-  LARCH_OPEN_FIELDS(session, number, owner, began_ago, ended_ago, touches, sent_from, sent_by)
-};
-
 // The charts that one session touches, until the log has them. It may widen a note, but never drops one.
+// Each is in a will before the call that makes it returns, in case the process ends first.
 // Only on_read() may be called by several threads at once.
 class Trail {
  public:
   static constexpr size_t kExactBytes = 512 << 10;  // Of one visit's touches.
-  static constexpr Duration kPatience = 3s;         // Before a visit is sent again.
+  static constexpr Duration kPatience = 3s;         // The least before a visit is sent again.
+  static constexpr Duration kLongestPatience = 5min;
 
   // What `roots` points to must never be freed. It is null if no chart is named.
-  Trail(const std::atomic<const ChartRoots*>& roots, Instant now) : roots_(roots), began_(now) {}
+  Trail(const std::atomic<const ChartRoots*>& roots, Instant now, Wills* wills = nullptr)
+      : roots_(roots), wills_(wills), began_(now) {}
 
+  void on_opened(SessionId session, const wire::Owner& owner);
   void set_label(const std::string& label);
   // Without a label, it is for the present one.
   void on_read(const Read& read, const Result& answer, const std::string* label = nullptr) const {
@@ -61,9 +35,9 @@ class Trail {
   void on_tick(Instant now);  // About once a second, in an outage too.
   // Adds what is due to a ping, or with `is_last` all that is not logged. Gives the number of the last that
   // it added, or 0.
-  uint64_t send(Instant now, SessionId session, const wire::Owner& owner, bool is_last, wire::Visits& out);
+  uint64_t send(Instant now, bool is_last, wire::Visits& out);
   void on_logged(uint64_t number);
-  void on_lost() { resend_at_ = {}; }
+  void on_lost();
   // The log gave that date to what was sent at one time and answered at another.
   void on_dated(std::chrono::microseconds date, Instant sent, Instant answered);
   void on_pause(Duration length) { dated_.sent -= length; }  // Which the clock didn't count.
@@ -80,6 +54,7 @@ class Trail {
     Instant ended;
     std::vector<Touch> touches;
     size_t bytes = 0;
+    Will::Share will;
   };
 
   struct Dated {
@@ -94,10 +69,12 @@ class Trail {
   void note_page(const Terms& terms, const Page& page, const Nodes& nodes) const;
   void note(const Terms& terms, const Key& root, std::string_view first, std::string_view last = {}) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void bequeath(std::vector<Touch> touches) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void forget_recent() const;
   void end_period(Instant now);
 
   const std::atomic<const ChartRoots*>& roots_;
+  Wills* const wills_;
   // Hashes of charts that `open_` has as read under the present label, so that most reads take no lock.
   mutable std::array<std::atomic<size_t>, 16> recent_{};
   mutable Mutex mutex_;
@@ -105,11 +82,16 @@ class Trail {
   mutable std::set<Touch> open_ ABSL_GUARDED_BY(mutex_);
   mutable std::map<std::tuple<const Key*, bool, std::string>, Touch> vague_ ABSL_GUARDED_BY(mutex_);
   mutable size_t open_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  mutable std::optional<Will::Share> will_ ABSL_GUARDED_BY(mutex_);  // Of `open_`.
+  // These change only under the mutex.
+  SessionId session_;
+  wire::Owner owner_;
+  uint64_t last_number_ = 0;
 
   Instant began_;
-  uint64_t last_number_ = 0;
   std::vector<Unlogged> unlogged_;
   Instant resend_at_;
+  int sendings_ = 0;  // Since the last answer or break.
   Dated dated_;
 };
 

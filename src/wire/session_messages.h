@@ -287,9 +287,12 @@ struct Ping {
   Since<8, bool> takes_signals;  // An agent that would drop them drops this too.
   Since<8, std::vector<Label>> labels;
   Since<8, Visits> visits;
-  Since<9, CertificateHash> certificate;  // As in an Owner, for sessions from before that had one.
+  Since<9, CertificateHash> certificate;    // As in an Owner, for sessions from before that had one.
+  Since<9, std::vector<Credentials>> dead;  // Their processes have ended, so they get no more reprieves.
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS(takes_signals, labels, visits, certificate)
+  LARCH_ADDED_FIELDS(takes_signals, labels, visits, certificate, dead)
+
+  bool has_only_notes() const { return sessions.empty() && !visits.value.encoded.empty(); }
 };
 struct Pong {
   struct Signals {

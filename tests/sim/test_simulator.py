@@ -174,6 +174,7 @@ STORIES = {
     "send_visits_once": ("TheLogGetsExactlyWhatSessionsTouched", "the record of access differs"),
     "reprieve_holder": ("OneThatUnlockedInARunThatNeverAppliedExpires", "outlived its lease"),
     "commit_past_next_holder": ("NoCommitPassesTheNextHolder", "applied while another had its lock"),
+    "keep_deposits_of_reprieved": ("ASilentProcessLeavesNoDeposit", "a deposit outlived the lease"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
     "stray_unlock": ("TasksExcludeEachOtherAndNoneStalls", "two tasks hold conflicting locks"),
     "routine_ignores_assumptions": ("NorOnceARoutineHasBeenLoaded/", "told too soon"),

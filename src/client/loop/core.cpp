@@ -15,7 +15,8 @@ constexpr Duration kPingGrid = 50ms;
 constexpr Duration kAgentPatience = 2s;
 // Calls wait in their sessions while this much is unsent, so that pings never queue behind more.
 constexpr size_t kMaxBacklog = 1 << 20;
-constexpr size_t kVisitBytesInPing = 128 << 10;  // And one more session's.
+constexpr size_t kVisitBytesInPing = 128 << 10;   // And one more session's.
+constexpr size_t kVisitBytesInRenewal = 1 << 10;  // More would delay it on a thin link.
 constexpr Duration kCongestionPause = 200us;
 // Between quicker turns, the most that an agent queues for a client passes in under 3 s.
 constexpr Duration kSlowTurn = 10ms;
@@ -59,6 +60,7 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   connected_ = true;
   close_reason_.clear();
   set_rights("");
+  if (usage::Wills* wills = host_.wills()) wills->use_agent(options_.agents[agent_]);
   copies_.reset(host_.lease_table(connection));
   must_want_copies_ = true;
   send_wishes();
@@ -86,6 +88,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
   const Instant now = this->now();
   if (const ClockStamp* stamp = wire::stamp_in(message)) {
     leader_clock_.on_stamp(now, *stamp);
+    has_had_stamp_ |= leader_clock_.stamped_at() != kNever;
     stamped_at_.store(leader_clock_.stamped_at(), std::memory_order_relaxed);
   }
   std::visit(Overloaded{[&](wire::Reply& reply) {
@@ -303,29 +306,22 @@ void Core::ping(Instant now) {
   // A failover has every client ping at once. They must not go on doing so each second.
   const auto jitter = std::exchange(pings_in_step_, false) ? random_() % (kPingPeriod / kPingGrid) : 0;
   ping_at_ = now - now.time_since_epoch() % kPingGrid + kPingPeriod - static_cast<int>(jitter) * kPingGrid;
-  while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
+  std::erase_if(pings_, [now](const auto& each) {
+    return each.second.sent + (each.second.visits.empty() ? kSessionLease : usage::Trail::kLongestPatience) <
+           now;
+  });
+  if (usage::Wills* wills = host_.wills()) wills->on_tick();
   for (const auto& [nonce, session] : sessions_) session->trail().on_tick(now);
   if (!connected_) return;
 
-  std::vector<wire::Ping> batches;
-  size_t visit_bytes = 0;  // In the last.
+  std::vector<wire::Ping> batches = pings_of_notes(now);
+  bool has_room = batches.size() == 1 && codec::size_of(batches.back().visits.value) <= kVisitBytesInRenewal;
   for (const auto& [nonce, session] : sessions_) {
-    wire::Visits visits;
-    const uint64_t last_visit = session->send_visits(now, /*is_last=*/false, visits);
-    const bool is_renewed = session->wants_renewal();
-    if (!is_renewed && last_visit == 0) continue;
-    if (batches.empty() || batches.back().sessions.size() == wire::kMaxSessionsInPing ||
-        visit_bytes > kVisitBytesInPing) {
-      batches.push_back({.tag = ++last_ping_, .takes_signals = {takes_signals()}});
-      pings_[last_ping_] = {.sent = now};
-      visit_bytes = 0;
-    }
-    if (last_visit != 0) pings_[last_ping_].visits.emplace_back(session->id(), last_visit);
-    for (std::string& visit : visits.encoded)
-      visit_bytes += batches.back().visits.value.encoded.emplace_back(std::move(visit)).size();
-    if (!is_renewed) continue;
+    if (!session->wants_renewal()) continue;
+    if (!has_room) batches.push_back(new_ping(now));
     batches.back().sessions.push_back(session->credentials());
     session->add_label_to(batches.back());
+    has_room = batches.back().sessions.size() < wire::kMaxSessionsInPing;
   }
   for (wire::Ping& batch : batches) {
     SentPing& sent = pings_.at(batch.tag);
@@ -336,6 +332,29 @@ void Core::ping(Instant now) {
   if (const uint64_t hits = copies_.take_hits(); hits > 0) send(wire::CopyHits{hits});
   report_usage(now);
   if (sessions_.empty()) unheard_since_ = kNever;
+}
+
+wire::Ping Core::new_ping(Instant now) {
+  pings_[++last_ping_] = {.sent = now};
+  return {.tag = last_ping_, .takes_signals = {takes_signals()}};
+}
+
+std::vector<wire::Ping> Core::pings_of_notes(Instant now) {
+  std::vector<wire::Ping> pings;
+  size_t bytes = 0;  // In the last.
+  for (const auto& [nonce, session] : sessions_) {
+    wire::Visits visits;
+    const uint64_t last_visit = session->trail().send(now, /*is_last=*/false, visits);
+    if (last_visit == 0) continue;
+    if (pings.empty() || bytes > kVisitBytesInPing) {
+      pings.push_back(new_ping(now));
+      bytes = 0;
+    }
+    pings_[last_ping_].visits.emplace_back(session->id(), last_visit);
+    for (std::string& visit : visits.encoded)
+      bytes += pings.back().visits.value.encoded.emplace_back(std::move(visit)).size();
+  }
+  return pings;
 }
 
 void Core::report_usage(Instant now, Session* only) {
@@ -383,7 +402,7 @@ void Core::run_sessions(Instant now) {
     session->run();
     if (session->finished()) {
       // One that ends without a close has this one try.
-      if (wire::Ping last; connected_ && session->send_visits(now, /*is_last=*/true, last.visits.value) != 0)
+      if (wire::Ping last; connected_ && session->trail().send(now, /*is_last=*/true, last.visits.value) != 0)
         send(std::move(last));
       if (find(session->id()) == session) by_id_.erase(session->id());
       sessions_.erase(session->nonce());

@@ -36,6 +36,7 @@ class Host {
   virtual void check_process() const {}  // Throws in a forked child.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
+  virtual usage::Wills* wills() { return nullptr; }
 };
 
 // The logic of a client: one connection to an agent, the pings of all its sessions, and their turns to run.
@@ -72,6 +73,8 @@ class Core final : public wire::Endpoint {
   Duration quickest_trip() const { return quickest_trip_.load(std::memory_order_relaxed); }
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
   Instant stamped_at() const { return stamped_at_.load(std::memory_order_relaxed); }
+  // Whether commits can have deadlines. An agent that has just been reached may yet have to show that again.
+  bool has_had_stamp() const { return has_had_stamp_; }
   Duration in_recalls() const {
     return in_recalls_.load(std::memory_order_relaxed);
   }  // Of all requests so far.
@@ -127,6 +130,8 @@ class Core final : public wire::Endpoint {
   void disconnect(Instant now);
   void resend_everything(Instant now);
   void ping(Instant now);
+  wire::Ping new_ping(Instant now);
+  std::vector<wire::Ping> pings_of_notes(Instant now);
   void report_doubts(Instant now);
   void run_sessions(Instant now);
   Instant next_deadline(Instant now) const;
@@ -147,6 +152,7 @@ class Core final : public wire::Endpoint {
   RightsPtr rights_;  // The agent's.
   std::atomic<bool> is_limited_ = false;
   LeaderClock leader_clock_;
+  bool has_had_stamp_ = false;
   std::atomic<wire::Grain> grain_ = 0;
   BusyList busy_counters_;
   std::atomic<Instant> stamped_at_ = kNever;

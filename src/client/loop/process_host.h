@@ -29,6 +29,7 @@ class ProcessHost final : public Host {
   cache::LeaseTable lease_table(wire::ConnectionId connection) override {
     return cache::LeaseTable::mapped(network_.take_descriptor(connection));
   }
+  usage::Wills* wills() override { return &wills_; }
 
  private:
   // Ends a forked child's run of the loop before it sends anything, or takes the parent's events.
@@ -49,6 +50,7 @@ class ProcessHost final : public Host {
   ForkGuard fork_guard_{loop_};  // Polled before the network, as it is made first.
   PauseWatch pauses_;
   net::Network network_;
+  usage::Wills wills_;
   Core core_;
 };
 

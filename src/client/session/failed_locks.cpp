@@ -5,30 +5,55 @@
 namespace larch::client {
 
 void FailedLocks::on_failed(const QueuedCall& lock, bool aborted) {
-  const auto [place, is_new] = failures_.emplace(
-      lock.serial, Failure{lock.locks_taken(), lock.holder.id, lock.ticket, lock.withdrawn});
+  add(lock.serial, {lock.locks_taken(), lock.holder.id, lock.ticket, lock.withdrawn, 0, lock.serial},
+      aborted);
+}
+
+void FailedLocks::add(uint64_t serial, Failure failure, bool aborted) {
+  const auto [place, is_new] = failures_.emplace(serial, std::move(failure));
   if (!is_new) return;  // The steps of one turn share its serial.
-  Failure& failure = place->second;
-  if (!aborted) unaborted_.insert(lock.serial);
-  forget_names(failure, lock.serial);
-  for (const Lock& each : failure.locks) {
-    add_names(each, lock.serial, failure.holder);
-    failure.unpaired += each.names.size();
+  Failure& added = place->second;
+  ++holders_[added.holder].failures;
+  if (!aborted) unaborted_.insert(serial);
+  forget_names(added, serial);
+  added.unpaired = 0;
+  for (const Lock& each : added.locks) {
+    add_names(each, serial, added.holder);
+    added.unpaired += each.names.size();
+  }
+}
+
+void FailedLocks::bring_back(HolderId holder, uint64_t next_call) {
+  auto found = put_by_.extract(holder);
+  if (!found) return;
+  for (auto& [serial, failure] : found.mapped()) {
+    failure.ends_at = next_call;
+    add(serial, std::move(failure), /*aborted=*/false);
   }
 }
 
 void FailedLocks::on_called_back(uint64_t serial) {
   const auto found = failures_.find(serial);
-  if (found != failures_.end() && !found->second.ticket) on_taken(serial);
+  if (found != failures_.end() && !found->second.ticket) on_taken(serial, found->second.holder);
 }
 
-void FailedLocks::on_taken(uint64_t serial) {
+void FailedLocks::on_taken(uint64_t serial, HolderId by) {
   if (!failures_.contains(serial)) return;
-  told_through_ = std::max(told_through_, failures_.rbegin()->first);
+  on_told(failures_.rbegin()->first, by);
   forget(serial);
 }
 
-void FailedLocks::on_abort_taken(uint64_t serial) { told_through_ = std::max(told_through_, serial); }
+void FailedLocks::on_abort_taken(uint64_t serial, HolderId by) { on_told(serial, by); }
+
+void FailedLocks::on_told(uint64_t through, HolderId by) {
+  told_through_ = std::max(told_through_, through);
+  if (const auto own = holders_.find(by); own != holders_.end())
+    own->second.told_through = std::max(own->second.told_through, through);
+  const auto own = put_by_.find(by);
+  if (own == put_by_.end()) return;
+  std::erase_if(own->second, [&](const auto& each) { return each.second.ends_at <= through; });
+  if (own->second.empty()) put_by_.erase(own);
+}
 
 void FailedLocks::on_cancelled(std::optional<uint64_t> serial) {
   const auto found = serial ? failures_.find(*serial) : failures_.begin();
@@ -46,18 +71,18 @@ void FailedLocks::on_unlock_all(uint64_t serial) {
 
 bool FailedLocks::is_over(uint64_t serial) const {
   const Failure& failure = failures_.at(serial);
-  return is_forsaken(failure.ticket) && (failure.withdrawn || serial <= told_through_);
+  return is_forsaken(failure.ticket) && (failure.withdrawn || failure.ends_at <= told_through_);
 }
 
 bool FailedLocks::remain() {
-  while (!empty() && is_over(failures_.begin()->first)) forget(failures_.begin()->first);
+  while (!empty() && is_over(failures_.begin()->first)) end(failures_.begin()->first);
   return !empty();
 }
 
 bool FailedLocks::aborts(const QueuedCall& call) {
   if (!remain()) return false;
   if (!call.is<Lock>()) return true;
-  while (!unaborted_.empty() && is_over(*unaborted_.begin())) forget(*unaborted_.begin());
+  while (!unaborted_.empty() && is_over(*unaborted_.begin())) end(*unaborted_.begin());
   if (!unaborted_.empty()) return true;
   add_names(*call.command<Lock>(), call.serial, call.holder.id);
   return false;
@@ -98,10 +123,21 @@ std::vector<Key> FailedLocks::pair_off(QueuedCall& call, absl::FunctionRef<bool(
   return paired;
 }
 
-void FailedLocks::forget(uint64_t serial) {
-  forget_names(failures_.extract(serial).mapped(), serial);
+// One that is over.
+void FailedLocks::end(uint64_t serial) {
+  const uint64_t told_through = holders_.at(failures_.at(serial).holder).told_through;
+  Failure failure = forget(serial);
+  if (!failure.withdrawn && told_through < failure.ends_at)
+    put_by_[failure.holder][serial] = std::move(failure);
+}
+
+FailedLocks::Failure FailedLocks::forget(uint64_t serial) {
+  Failure failure = std::move(failures_.extract(serial).mapped());
+  forget_names(failure, serial);
   unaborted_.erase(serial);
+  if (--holders_.at(failure.holder).failures == 0) holders_.erase(failure.holder);
   if (empty()) unpaired_.clear();
+  return failure;
 }
 
 void FailedLocks::forget_names(const Failure& failure, uint64_t serial) {

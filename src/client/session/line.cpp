@@ -79,6 +79,21 @@ bool Line::is_behind_waiter(const QueuedCall& call) const {
          waiter_ahead(*lock, call.serial) != 0;
 }
 
+const QueuedCall* Line::old_waiter_ahead(const QueuedCall& call, Instant since) const {
+  if (!is_behind_waiter(call)) return nullptr;
+  const Lock& lock = *call.command<Lock>();
+  const QueuedCall* found = nullptr;
+  const auto has_old = [&](const auto& /*name*/, LockMode /*mode*/, const std::set<uint64_t>& serials) {
+    const Waiter& first = waiters_.at(*serials.begin());
+    if (first.call && first.since < since) found = &*first.call;
+    return found != nullptr;
+  };
+  for (const Key& name : lock.names) {
+    if (wanted_.any_against(name.bytes, lock.mode, has_old)) break;
+  }
+  return found;
+}
+
 bool Line::closes_ring(const QueuedCall& call) const {
   if (!locks_.has_any(call.holder.id)) return false;
   std::set<HolderId> seen;
@@ -98,9 +113,10 @@ bool Line::closes_ring(const QueuedCall& call) const {
   return false;
 }
 
-void Line::enter(QueuedCall call, Instant ends, bool rests) {
+void Line::enter(QueuedCall call, Instant now, Instant ends, bool rests) {
   const uint64_t serial = call.serial;
-  Waiter& waiter = waiters_.try_emplace(serial, Waiter{*call.command<Lock>(), call.holder.id}).first->second;
+  Waiter& waiter =
+      waiters_.try_emplace(serial, Waiter{*call.command<Lock>(), call.holder.id, now}).first->second;
   waiter.call = std::move(call);
   list_under(wanted_, waiter.lock, serial);
   stop_asking(serial, waiter.lock);

@@ -30,9 +30,11 @@ class Line {
   void on_ended(const QueuedCall& call);          // For each Lock, wherever it was.
 
   bool is_behind_waiter(const QueuedCall& call) const;
+  // The first that it is behind, if that has been here since before then and is not asking.
+  const QueuedCall* old_waiter_ahead(const QueuedCall& call, Instant since) const;
   bool closes_ring(const QueuedCall& call) const;
   // One that was withdrawn from the cluster *rests* until take_turn() is told to ask again.
-  void enter(QueuedCall call, Instant ends, bool rests);
+  void enter(QueuedCall call, Instant now, Instant ends, bool rests);
   void on_freed(const Key& name, LockMode mode);
   void on_any_freed();
 
@@ -65,6 +67,7 @@ class Line {
   struct Waiter {
     Lock lock;
     HolderId holder;
+    Instant since;
     std::optional<QueuedCall> call;  // None while it is asking.
     Instant ends = kNever;
     uint64_t ahead = 0;              // The waiter that it is parked at, or else

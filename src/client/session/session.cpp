@@ -39,10 +39,11 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
       options_(std::move(options)),
       nonce_(nonce),
       credentials_{.secret = secret},
-      trail_(core.charts_, core.host_.now()) {
+      trail_(core.charts_, core.host_.now(), core.host_.wills()) {
   if (options_.watch) {
     credentials_ = *options_.watch;
     phase_ = Phase::open;
+    trail_.on_opened(id(), *options_.owner);
   }
   const wire::Owner& owner = *options_.owner;
   // It goes as any later one does, since a repeated Open would not change it.
@@ -166,7 +167,8 @@ LogPoint Session::restamp_unguarded(const Provenance& provenance) const {
 }
 
 void Session::publish_idleness() {
-  const bool idle = phase_ == Phase::open && calls_.empty() && line_.empty() && !failed_locks_.remain();
+  const bool idle = phase_ == Phase::open && calls_.empty() && line_.empty() && !failed_locks_.remain() &&
+                    !failed_locks_.any_put_by();
   idle_until_.store(idle ? lease_.sure_until() : Instant{}, std::memory_order_release);
 }
 
@@ -405,7 +407,10 @@ QueuedCall Session::take_front() {
     confirm_at_ = std::min(confirm_at_, core_.now() + kConfirmDelay);
   }
   if (!result.ok()) return call;
-  if (call.is<CloseSession>()) end(Phase::closed, closed());
+  if (call.is<CloseSession>()) {
+    will_.settle();
+    end(Phase::closed, closed());
+  }
   if (const auto* lock = call.command<Lock>();
       lock != nullptr && !(lock->is_berth.value && grants_berth(result))) {
     LARCH_CHECK(!locks_.has_rival(*lock, call.holder.id));
@@ -431,7 +436,7 @@ void Session::answer_locally(Call& call) {
     call.result = aborted();
   } else if (passes_count_limit(call)) {
     call.result = Result::failure(Status::limit, fmt::format("a lock's count is at most {}", kMaxLockCount));
-  } else if (is_held_by_another(call)) {
+  } else if (is_held_by_another(call) || starves_waiter(call)) {
     call.result = refusal_to_wait(call);
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_copy(*read, call.floor.get(), &labels_.of(call.serial));

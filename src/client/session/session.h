@@ -118,9 +118,6 @@ class Session {
   void report_usage(Instant now, wire::Usage& usage) { meter_.report(now, id(), !calls_.empty(), usage); }
   void set_label(std::string label);  // Throws if it is too long.
   usage::Trail& trail() { return trail_; }
-  uint64_t send_visits(Instant now, bool is_last, wire::Visits& out) {
-    return trail_.send(now, id(), *options_.owner, is_last, out);
-  }
   void add_label_to(wire::Ping& ping);
   bool mark_runnable();
   bool mark_congested() { return !std::exchange(congested_, true); }
@@ -205,6 +202,7 @@ class Session {
   bool is_caller_in_line() const;
   bool is_held_by_another(const Call& call) const;
   static Result refusal_to_wait(const Call& call);
+  bool starves_waiter(const Call& call) const;
   void leave_line();
   void rejoin(uint64_t serial);
   static void note_timeout(Call& call, Instant start);
@@ -287,6 +285,7 @@ class Session {
   mutable usage::Meter meter_{nonce_};
   Labels labels_;
   usage::Trail trail_;
+  usage::Will::Share will_;  // If it wants reprieves, which must end with its process.
   HeldLocks locks_;
   FailedLocks failed_locks_;
   Refusals refusals_;

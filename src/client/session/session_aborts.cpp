@@ -74,11 +74,11 @@ bool Session::was_handed(const Call& unlock, const Key& name) const {
 void Session::hear(const Receipt& receipt, Status status) {
   if (receipt.is_own) {
     line_.take_unread(receipt.serial);
-    failed_locks_.on_taken(receipt.serial);
+    failed_locks_.on_taken(receipt.serial, caller().id);
     missed_.on_heard(receipt.serial);
     if (receipt.scope) receipt.scope->on_heard(receipt.serial);
   }
-  if (status == Status::aborted) failed_locks_.on_abort_taken(receipt.serial);
+  if (status == Status::aborted) failed_locks_.on_abort_taken(receipt.serial, caller().id);
   if (receipt.on_failure_heard) receipt.on_failure_heard();
   publish_idleness();
 }

@@ -136,7 +136,7 @@ void Session::answer_if_covered(Call& call) {
   const auto* unlock = call.command<Unlock>();
   if (call.settled || (lock == nullptr && unlock == nullptr) || state() != SessionState::live) return;
   if (lock != nullptr) {
-    call.result = take_covered(*lock, call.holder);
+    if (!core_.foresees_refusal(std::get<Command>(call.work))) call.result = take_covered(*lock, call.holder);
   } else if (locks_.is_covered(*unlock)) {
     free_counts(*unlock, call.holder);
     call.result.emplace();

@@ -87,7 +87,7 @@ void Session::give_up() {
     if (call.done || fails_as_lock) {
       const bool granted = fails_as_lock || call.is<OpenView>();  // And so about to be undone.
       untold_.push_back({std::exchange(call.done, {}),
-                         call.result && !granted ? *call.result : given_up(keep),
+                         call.result && !granted ? *call.result : given_up(keep && !call.is<OpenView>()),
                          fails_as_lock ? std::optional(call.serial) : std::nullopt,
                          call.is_command() ? std::nullopt : std::optional(call.serial)});
     }

@@ -166,7 +166,7 @@ void Session::send_request(Instant now, Call& call) {
   wire::Message message =
       wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees, {call.label}};
   if (auto& request = std::get<wire::Request>(message); std::holds_alternative<CloseSession>(request.command))
-    call.last_visit = send_visits(now, /*is_last=*/true, request.visits.value);
+    call.last_visit = trail_.send(now, /*is_last=*/true, request.visits.value);
   core_.send(message);
   command = std::move(std::get<wire::Request>(message).command);
 }
@@ -181,6 +181,11 @@ void Session::on_opened(Instant now, const wire::Opened& opened) {
     core_.busy_counters_.replace(opened.busy.value);
     cluster_ = core_.cluster_;
     lease_.on_opened();
+    trail_.on_opened(id(), *options_.owner);
+    if (options_.wants_reprieves && core_.host_.wills() != nullptr) {
+      will_ = core_.host_.wills()->make();
+      will_.add({.silent = credentials_});
+    }
     trail_.on_dated(opened.logged_at.value, lease_.open_sent(), now);
     backoff_.reset();
   } else {

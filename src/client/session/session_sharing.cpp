@@ -32,7 +32,9 @@ Result held_by_another(Status status, const std::string& more = "") {
 Holder Session::caller() const { return options_.has_one_holder ? Holder{} : current_holder(); }
 
 bool Session::is_caller_in_line() const {
-  return !line_.empty() && (line_.waiting_of(caller().id) || line_.unread_of(caller().id));
+  if (line_.empty() && !failed_locks_.any_put_by()) return false;
+  const HolderId holder = caller().id;
+  return line_.waiting_of(holder) || line_.unread_of(holder) || failed_locks_.has_put_by(holder);
 }
 
 bool Session::is_held_by_another(const Call& call) const {
@@ -42,6 +44,13 @@ bool Session::is_held_by_another(const Call& call) const {
   if (const auto* lock = call.command<Lock>()) test(*lock);
   if (const auto* commit = call.command<Commit>()) for_each_part<Lock>(commit->locks, test);
   return is_held;
+}
+
+// A call that can't wait passes the line. But a stream of readers must not keep an editor there for good.
+bool Session::starves_waiter(const Call& call) const {
+  constexpr Duration kLongWait = 1s;
+  const Call* waiter = line_.has_waiters() ? line_.old_waiter_ahead(call, core_.now() - kLongWait) : nullptr;
+  return waiter != nullptr && is_held_by_another(*waiter);
 }
 
 Result Session::refusal_to_wait(const Call& call) {
@@ -59,7 +68,10 @@ void Session::on_awaited(uint64_t serial) {
 // The caller is about to make a call, which must not pass its own lock call.
 void Session::leave_line() {
   const Holder holder = caller();
-  if (line_.empty() || !holder.is_caller) return;
+  if (!holder.is_caller) return;
+  failed_locks_.remain();  // Which puts by those that are over.
+  if (failed_locks_.any_put_by()) failed_locks_.bring_back(holder.id, last_serial_ + 1);
+  if (line_.empty()) return;
   if (const auto serial = line_.waiting_of(holder.id)) rejoin(*serial);
   if (const auto serial = line_.unread_of(holder.id)) {
     Call unread = line_.take_unread(*serial).value();
@@ -112,7 +124,7 @@ bool Session::step_aside() {
   const bool closes_ring = line_.closes_ring(call);
   const Instant ends = end_of_wait(call, core_.now());
   --undecided_locks_;
-  line_.enter(take_out_front(), ends, is_withdrawn);
+  line_.enter(take_out_front(), core_.now(), ends, is_withdrawn);
   if (closes_ring) end_wait(serial, held_by_another(Status::deadlock, ", and waits for one of the caller's"));
   return true;
 }

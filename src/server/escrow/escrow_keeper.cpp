@@ -35,6 +35,8 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit,
   if (escrow <= before_start_ || !raft_.takes_deposits(escrow) || !sessions_.admits(request.session) ||
       is_settled(receipt.session, receipt.number) || !wire::suits_escrow(request))
     return;
+  // A deposit lasts as long as its session, and a dead process's must not be replayed minutes later.
+  if (sessions_.may_outlast_lease(receipt.session) && !planted(Bug::keep_deposits_of_reprieved)) return;
   if (escrow != raft_.escrow_of_deposits()) index_ = {};
 
   std::vector<Access> accesses = accesses_of(request.command);

@@ -39,7 +39,7 @@ uint64_t digest_in(Table table, const Session::Identity& row) {
 OpenSession Session::summary() const {
   const wire::Owner& owner = identity.owner;
   return {id, secret, XXH3_64bits_withSeed(owner.machine.data(), owner.machine.size(), owner.process),
-          progress.used};
+          progress.used, progress.wants_reprieves.value};
 }
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, Shares& shares, const Rows& rows)

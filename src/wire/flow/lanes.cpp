@@ -15,9 +15,16 @@ bool carries(const Relayed& relayed) {
   return !relayed.message.empty() && std::ranges::count(kTypes, relayed.message.front()) != 0;
 }
 
+bool carries_many_notes(const Relayed& relayed) {
+  constexpr size_t kFewBytes = 4 << 10;
+  return relayed.message.size() > kFewBytes && carries<Ping>(relayed) &&
+         std::get<Ping>(decode(relayed.message)).has_only_notes();
+}
+
 // A call follows its channel's Attached, so it can't pass the Attach. The leader drops one that the channel's
 // end has passed, as if the connection had broken.
 Lane lane_in_relay(const Relayed& relayed) {
+  if (carries_many_notes(relayed)) return {Lane::Kind::notes, relayed.channel.value};
   if (carries<Ping, Pong, Timings>(relayed)) return {Lane::Kind::renewals};
   const bool is_call = carries<Request, Escrowed, Cancel, Reads>(relayed);
   return {is_call ? Lane::Kind::channel_calls : Lane::Kind::channel, relayed.channel.value};
@@ -54,7 +61,9 @@ std::optional<Lane> lane_of(const Message& message) {
           [](const Unsubscribed& /*end*/) -> Found { return Lane{Kind::news}; },
           [](const WantNews& /*wish*/) -> Found { return Lane{Kind::news}; },
           [](const News& /*news*/) -> Found { return Lane{Kind::news}; },
-          [](const Ping& /*ping*/) -> Found { return Lane{Kind::renewals}; },
+          [](const Ping& ping) -> Found {
+            return Lane{ping.has_only_notes() ? Kind::notes : Kind::renewals};
+          },
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
           [](const Directory& /*directory*/) -> Found { return Lane{Kind::renewals}; },
           [](const Probe& /*probe*/) -> Found { return Lane{Kind::renewals}; },

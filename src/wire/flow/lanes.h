@@ -17,7 +17,8 @@ struct Lane {
     channel,        // One relayed attachment,
     channel_calls,  // but for its sessions' calls.
     feed,
-    news,  // All of a subscription.
+    notes,  // For the record of access.
+    news,   // All of a subscription.
   };
 
   Kind kind = Kind::common;

@@ -9,6 +9,7 @@ from multiprocessing.pool import ThreadPool
 
 import pytest
 
+from cluster import wait_for
 from known_issues import known_issue, promised
 
 CHART, ORDERS = ("PAT", 7), ("PAT", 7, "orders")
@@ -341,6 +342,18 @@ def test_a_doubled_unlock_frees_no_later_holders_lock(db, other):
     in_thread(lambda: db.lock(CHART))
     db.unlock(CHART)
     promised(not other.try_lock(CHART))
+
+
+@known_issue("the cluster doesn't tell a session that somebody waits for its lock")
+def test_readers_that_relieve_each_other_let_another_sessions_editor_in(db, other, shared):
+    with ThreadPoolExecutor(1) as pool:
+        with db.lock(CHART, shared=True):
+            editor = pool.submit(other.lock, CHART)
+            wait_for(lambda: len(shared.listing("locks")) == 2)
+            has_passed = in_thread(lambda: db.try_lock(CHART, shared=True))
+        db.unlock_all()
+        editor.result()
+    promised(not has_passed)
 
 
 @known_issue("under `gather`, the same call would have its maker's writes behind it")

@@ -253,3 +253,17 @@ def test_so_does_any_other_use_of_a_path_on_its_machine(gtm):
     assert (gtm.folder / "new").exists()
     m.run(f'set f="{folder}/cwd/new" open f close f:delete set $zdirectory="{folder}/cwd"')
     assert not (gtm.folder / "new").exists()
+
+
+@pytest.mark.parametrize("agent_dies_too", [False, True])
+def test_a_killed_job_of_reopen_is_soon_known_to_be_dead(cluster, make_directory, agent_dies_too):
+    directory, asker = make_directory("--reopen"), make_directory(agent=1).mumps()
+    killed, survivor = directory.mumps(), directory.mumps()
+    jobs = [each.run("write $job") for each in (killed, survivor)]
+    if agent_dies_too:
+        cluster.agents[0].kill()
+    killed.process.kill()
+    if agent_dies_too:
+        cluster.agents[0].start()
+    wait_for(lambda: asker.run(f'write $zgetjpi({jobs[0]},"ISPROCALIVE")') == "0")
+    assert survivor.run("set ^A=1") == "" and asker.run(f'write $zgetjpi({jobs[1]},"ISPROCALIVE")') == "1"

@@ -7,12 +7,13 @@ namespace {
 class LongCut : public RunStory {
  protected:
   void SetUp() override {
-    begin_with(quiet());
+    begin_with(setup());
     job = &job_at(0, {.reopens = true});
     clerk = &open(1);
     write("old");
     for (int turn = 0; turn < 3; ++turn, run(200ms)) finish(*job, view);
   }
+  virtual sim::Setup setup() const { return quiet(); }
   void write(const std::string& value) { ASSERT_TRUE(call(*clerk, Set{dose, value}).ok()); }
   std::optional<std::string> stored(const Key& key) { return call(*clerk, Get{key}).value; }
   void cut() { isolate(agent(0)); }
@@ -123,6 +124,39 @@ TEST_P(LongCut, RightsThatWereNarrowedMeanwhileApply) {
   const Pending viewing = launch(*job, view);
   run(10s);
   EXPECT_EQ(after_healing(viewing).status, Status::denied);
+}
+
+class LongCutInEscrow : public LongCut {
+  sim::Setup setup() const override {
+    sim::Setup far = quiet();
+    far.weather.latency = 2ms;
+    return far;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LongCutInEscrow, some_seeds());
+
+TEST_P(LongCutInEscrow, ASilentProcessLeavesNoDepositForALaterFailover) {
+  const auto save = [this](const std::string& value) {
+    return [this, value](Mumps& m) {
+      m.set(dose, value);
+      m.print("saved");
+    };
+  };
+  for (int turn = 0; turn < 5; ++turn, run(200ms)) finish(*job, save("old"));
+  ServerProcess& old = leader();
+  ASSERT_TRUE(old.raft().escrow().id);
+  cut_both_ways(agent(0), old);
+  const Pending saving = launch(*job, save("abandoned"));
+  run(20ms);
+  cut();
+  run(20s);
+  write("new");
+  run(1s);
+  old.kill();
+  run(2s);
+  old.start();
+  EXPECT_EQ(stored(dose), "new") << "a deposit outlived the lease";
+  EXPECT_TRUE(after_healing(saving).ok());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "client_fixture.h"
 #include "tree/zwr.h"
+#include "wire/flow/lanes.h"
 
 namespace larch::client {
 namespace {
@@ -109,7 +110,24 @@ TEST_F(Trails, PagesGuessesAndTheAnswersOfAClaimCount) {
   questions.add(Query{Key::of("PAT", 29)});
   ask(Claim{.questions = questions.packed()},
       {.value = codec::encode(wire::Claimed{{{.key = Key::of("PAT", 30, 1)}}})});
-  EXPECT_THAT(pinged(), ElementsAre("^PAT(3)^PAT(9)", "^PAT(20)", "^PAT(30)"));
+  EXPECT_THAT(pinged(), ElementsAre("^PAT(3)^PAT(9)", "^PAT(20)", "^PAT(29)", "^PAT(30)"));
+}
+
+TEST_F(Trails, SoDoesAWalkThatFindsNothing) {
+  ask(Page{.root = Key::of("PAT", 7, "allergy")});
+  EXPECT_THAT(pinged(), ElementsAre("^PAT(7)"));
+}
+
+TEST_F(Trails, ManyNotesGoApartFromTheRenewalAndOnceOnASlowLink) {
+  for (int chart = 1; chart <= 10'000; ++chart) read_chart(chart);
+  run(20s);
+  std::vector<wire::Ping> pings = sent<wire::Ping>();
+  std::erase_if(pings, [](const wire::Ping& ping) { return ping.visits.value.encoded.empty(); });
+  ASSERT_EQ(pings.size(), 1U);
+  EXPECT_NE(wire::lane_of(pings.front()), wire::lane_of(wire::Ping{.sessions = {{kSession}}}));
+  receive(wire::Pong{.tag = pings.front().tag});
+  run(usage::Trail::kLongestPatience);
+  EXPECT_THAT(pinged(), IsEmpty());
 }
 
 TEST(Trail, AnOutageMovesNoVisitsDate) {
@@ -117,6 +135,7 @@ TEST(Trail, AnOutageMovesNoVisitsDate) {
   const std::atomic<const usage::ChartRoots*> named = &roots;
   const Instant start;
   usage::Trail trail(named, start);
+  trail.on_opened({1}, {});
   trail.on_dated(1000s, start, start + 10ms);
   for (int second = 1; second <= 30; ++second) {
     if (second <= 2) trail.on_read(Get{Key::of("PAT", second, "name")}, {});
@@ -124,7 +143,7 @@ TEST(Trail, AnOutageMovesNoVisitsDate) {
   }
   trail.on_dated(1030s, start + 1s, start + 30s);
   wire::Visits visits;
-  trail.send(start + 30s, {1}, {}, /*is_last=*/false, visits);
+  trail.send(start + 30s, /*is_last=*/false, visits);
   ASSERT_EQ(visits.encoded.size(), 2U);
   const auto later = codec::decode<usage::Visit>(visits.encoded.back());
   EXPECT_EQ(later.sent_from - later.began_ago, 1001s - 10ms);
@@ -135,6 +154,7 @@ TEST(Trail, AFloodIsCoveredWithinABound) {
   const usage::ChartRoots roots{Key::of("A"), Key::of("Z")};
   const std::atomic<const usage::ChartRoots*> named = &roots;
   usage::Trail trail(named, {});
+  trail.on_opened({1}, {});
   std::mt19937 random(1);
   std::vector<std::pair<std::string, Key>> reads;
   for (int count = 0; count < 200'000; ++count) {
@@ -144,7 +164,7 @@ TEST(Trail, AFloodIsCoveredWithinABound) {
   }
   wire::Visits visits;
   trail.on_tick({});
-  trail.send({}, {1}, {}, /*is_last=*/false, visits);
+  trail.send({}, /*is_last=*/false, visits);
   EXPECT_LT(visits.encoded.at(0).size(), 2 * usage::Trail::kExactBytes);
   std::multimap<std::string, Span> noted;
   for (const usage::Touch& touch : codec::decode<usage::Visit>(visits.encoded.at(0)).touches) {

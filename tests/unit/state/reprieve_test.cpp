@@ -56,6 +56,16 @@ TEST_F(Reprieves, TheyRunOutUnlessItIsHeard) {
   EXPECT_EQ(driver.status(dead, Set{chart, "x"}), Status::expired);
 }
 
+TEST_F(Reprieves, TheyEndWithItsProcessButOnlyAtTheWordOfOneWhoHasItsSecret) {
+  const Client dead = start_job();
+  const Client slandered = start_job();
+  driver.pass(1min);
+  driver.ask<wire::Pong>(wire::Ping{.dead = {{{dead.id(), kFirstJob}, {slandered.id(), 1}}}});
+  driver.pass(10s);
+  EXPECT_EQ(try_lock(job_lock(kFirstJob)), Status::ok);
+  EXPECT_TRUE(listed(slandered).value().silent);
+}
+
 TEST_F(Reprieves, NeitherAHolderNorAWaiterGetsOne) {
   Client holder = start_job();
   Client sharer = start_job();
