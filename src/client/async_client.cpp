@@ -19,6 +19,8 @@ std::unique_ptr<AsyncSession> AsyncClient::open(SessionOptions options) {
   return host_->core().open(std::move(options));
 }
 
+bool AsyncClient::can_keep_deadlines() const { return host_->core().has_had_stamp(); }
+
 bool AsyncClient::has_sessions() const { return host_->core().has_sessions(); }
 
 }  // namespace larch

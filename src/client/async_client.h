@@ -159,6 +159,7 @@ class AsyncClient {
   std::unique_ptr<AsyncSession> open(SessionOptions options = {});
   // True until every session has finished closing. A program keeps its loop running until then.
   bool has_sessions() const;
+  bool can_keep_deadlines() const;  // Of commits. Not in a format before 8.
 
  private:
   std::unique_ptr<client::ProcessHost> host_;

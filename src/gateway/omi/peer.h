@@ -13,6 +13,10 @@ namespace larch::omi {
 // OMI allows one request at a time, so only a broken peer gets this far ahead, in either direction.
 inline constexpr size_t kMaxBufferedBytes = 1 << 20;
 
+// An update applies this soon after its connection was last seen open, or never. A new connection makes none
+// for as long, so that it can't be overtaken by one that its program gave up at another agent.
+inline constexpr Duration kUpdateLife = 500ms;
+
 // One program's connection.
 class Peer {
  public:
@@ -32,6 +36,9 @@ class Peer {
   virtual bool note_writer() { return true; }
   // Whether an update whose connection has gone may yet apply there. This program may be its sender.
   virtual bool has_stray_updates(const Span& /*span*/) { return false; }
+  virtual Duration age() const { return kUpdateLife; }  // Of the connection.
+  // That long from now, for an update's deadline. None if the cluster can keep none.
+  virtual Instant deadline_in(Duration /*life*/) const { return kNever; }
   // Whether the program has closed its end, though what it sent before may still be unread.
   virtual bool has_hung_up() { return false; }
 };

@@ -10,6 +10,7 @@ namespace larch::omi {
 namespace {
 
 constexpr Duration kLookAgainAtStrayUpdates = 20ms;
+constexpr Duration kLongestUpdateLife = 64s;
 
 class Server final : public Translator {
  public:
@@ -112,9 +113,8 @@ class Server final : public Translator {
 
   // A program that lost its connection in an update must find that settled. None says which program it is.
   template <class Operation>
-  void handle_later(Operation operation) {
-    peer_.after(kLookAgainAtStrayUpdates,
-                [this, operation = std::move(operation)]() mutable { handle(std::move(operation)); });
+  void handle_later(Operation operation, Duration delay = kLookAgainAtStrayUpdates) {
+    peer_.after(delay, [this, operation = std::move(operation)]() mutable { handle(std::move(operation)); });
   }
 
   void handle(Read read) {
@@ -131,23 +131,39 @@ class Server final : public Translator {
   }
 
   void handle(Update update) {
+    if (const Duration age = peer_.age(); age < kUpdateLife)
+      return handle_later(std::move(update), kUpdateLife - age);
     if (peer_.has_stray_updates(span_of(update))) return handle_later(std::move(update));
     if (session_->state() == SessionState::opening) {
       return session_->await_turn([this, update = std::move(update)](const Result& /*open, or ended*/) {
         if (!peer_.closing()) handle(update);
       });
     }
+    const Instant due = peer_.deadline_in(life_);
     // The program has given up on it, and may already have seen on another connection that it didn't apply.
     if (peer_.has_hung_up()) return peer_.close();
     if (!peer_.note_writer()) return fail(Status::unavailable);
     updating_ = span_of(update);
-    const bool is_increment = std::holds_alternative<Increment>(update);
-    session_->execute(std::move(update), [this, is_increment](const Result& result) {
-      updating_.reset();
-      if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
-      if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
-      fail(result.status);
+    Command command = due == kNever ? Command(update) : Commit{.updates = {update}, .due = due};
+    session_->execute(std::move(command), [this, update = std::move(update)](const Result& result) {
+      on_updated(update, result);
     });
+  }
+
+  void on_updated(const Update& update, const Result& result) {
+    updating_.reset();
+    // Over a link that is slower than that, an update would else never apply.
+    if (result.status == Status::conflict && result.number == kRanLate)
+      life_ = std::min(2 * life_, kLongestUpdateLife);
+    if (result.status == Status::conflict && !peer_.closing()) return handle(update);
+    life_ = std::max(life_ * 3 / 4, kUpdateLife);
+    const bool is_increment = std::holds_alternative<Increment>(update);
+    if (result.ok() && !is_increment) return succeed();
+    if (result.ok())
+      return succeed(sum_fields(result.nodes.empty() ? result.value.value_or("")
+                                                     : std::string((*result.nodes.begin()).value)));
+    if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
+    fail(result.status);
   }
 
   void handle(const LockName& lock) {
@@ -196,6 +212,7 @@ class Server final : public Translator {
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
   bool pipelines_ = false;
+  Duration life_ = kUpdateLife;
 
   // Of the request in progress.
   bool busy_ = false;

@@ -4,13 +4,14 @@ import contextlib
 import glob
 import os
 import socket
+import time
 from pathlib import Path
 
 import pytest
 
 from agent_faults import LateLinks, start_agent
 from cluster import wait_for
-from omi_client import GET, SET, ls, message, ref
+from omi_client import GET, INCREMENT, SET, Agent, ls, message, ref, ss
 
 
 def send_set(agent, node, value):
@@ -33,6 +34,34 @@ def test_an_update_that_failed_with_its_agent_never_applies_over_a_later_one(clu
     links.flowing.set()
     wait_for(lambda: new.get(["^A"]) != b"new" or len(cluster.listing("sessions")) == 1)
     assert new.get(["^A"]) == b"new"
+
+
+def test_an_update_that_was_given_up_at_another_agent_never_applies_over_a_later_one(cluster, dial, omi_port):
+    links, old = LateLinks(cluster), connected(dial)
+    old.set(["^A"], "first")
+    links.flowing.clear()
+    send_set(old, ["^A"], "o" * 5000)
+    wait_for(lambda: links.held > 4000, what="the update to leave the agent")
+    old.close()
+    with contextlib.closing(Agent(omi_port + 1)) as new:
+        new.connect()
+        new.set(["^A"], "new")
+        links.flowing.set()
+        wait_for(lambda: len(cluster.listing("sessions")) == 1)
+        assert new.get(["^A"]) == b"new"
+
+
+def test_an_update_that_misses_its_deadline_applies_once_if_its_program_waits(cluster, dial):
+    program = connected(dial)
+    program.set(["^A"], "0")
+    for server in cluster.servers.values():
+        server.pause()
+    program.socket.sendall(message(INCREMENT, b"\0" + ref(["^A"]) + ss("1")))
+    time.sleep(1)
+    for server in cluster.servers.values():
+        server.resume()
+    program.reply(1)
+    assert program.get(["^A"]) == b"1"
 
 
 def test_an_update_whose_program_gave_up_in_a_failover_never_applies_over_a_later_one(cluster, dial):
@@ -86,7 +115,9 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later
     cluster.agents[0].resume()
     for server in cluster.servers.values():
         server.resume()
-    assert spare.reply(1)[0]
+    seen = bool(spare.reply(1)[0])
+    wait_for(lambda: len(cluster.listing("sessions")) == 1)
+    assert bool(spare.define(["^A"])) == seen
 
 
 def test_a_request_for_other_nodes_does_not_wait_for_it(cluster, dial):
@@ -146,7 +177,9 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_lies_behind_a_long_pi
     cluster.agents[0].resume()
     for server in cluster.servers.values():
         server.resume()
-    assert spare.reply(1)[0]
+    seen = bool(spare.reply(1)[0])
+    wait_for(lambda: len(cluster.listing("sessions")) == 1)
+    assert bool(spare.define(["^A"])) == seen
 
 
 def test_programs_that_send_ahead_add_no_work_to_each_others_requests(cluster, dial, tmp_path):

@@ -47,6 +47,10 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   bool serves_database(std::string_view name) const override;
   bool note_writer() override;
   bool has_stray_updates(const Span& span) override;
+  Duration age() const override { return BootClock::now() - accepted_at_; }
+  Instant deadline_in(Duration life) const override {
+    return host_.client.can_keep_deadlines() ? BootClock::now() + life : kNever;
+  }
   bool has_hung_up() override;
   void erase_needless_note();
 
@@ -66,6 +70,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   asio::ip::tcp::socket socket_;
   const int descriptor_ = socket_.native_handle();
   const std::string user_;
+  const Instant accepted_at_ = BootClock::now();
   asio::steady_timer timer_;
   uint64_t timers_set_ = 0;
   uint16_t far_port_ = 0;  // The program's end.
