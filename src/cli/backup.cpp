@@ -14,6 +14,7 @@
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
 #include "recovery/backups/verify.h"
+#include "recovery/log/access_record.h"
 #include "recovery/log/follow.h"
 #include "recovery/log/log_archive.h"
 #include "recovery/lost_writes/witnesses.h"
@@ -141,6 +142,10 @@ void check(const recovery::Archive& archive, const RestoreArguments& arguments) 
     archive.check(point.backup);
   } else {
     archive.check_all(backups);
+    for (const storage::Path& record : archive.access_folders()) {
+      if (!recovery::is_set_aside(record))
+        recovery::read_accesses(record, {.concerns = [](const auto& /*any*/) { return false; }}, nullptr);
+    }
   }
   fmt::print("{}, all intact\n", describe(point));
   const storage::Path log = archive.log_folder(point.backup.cluster);

@@ -210,10 +210,13 @@ struct AccessArguments : HistoryArguments {
 void show_touch(const AccessArguments& arguments, const recovery::Access& access, const usage::Touch& touch) {
   const wire::Owner& owner = access.noted.owner;
   const std::string time = admin::format_time(access.to);
+  // As when the program was paused, or the cluster away.
+  const bool is_long = access.to - access.from > 2s;
   const char* verb = touch.is_write ? "wrote" : "read";
   std::string what =
       fmt::format("{} {}{}", verb, touch.is_vague ? "some of " : "", list_reference(touch.first));
   if (!touch.last.empty()) what += " through " + list_reference(touch.last);
+  if (is_long) what += ", at some time since " + admin::format_time(access.from);
   arguments.print(
       {{"time", time},
        {"earliest", admin::format_time(access.from)},
@@ -232,13 +235,18 @@ void show_touch(const AccessArguments& arguments, const recovery::Access& access
 
 void show_accesses(const AccessArguments& arguments) {
   const Span wanted = Span::subtree(arguments.reference.empty() ? Key() : arguments.root());
+  const auto is_asked = [&](const usage::Touch& touch) {
+    // A vague one may have lost its label.
+    return (!arguments.label || touch.label == arguments.label || (touch.is_vague && touch.label.empty())) &&
+           touch.span().overlaps(wanted);
+  };
+  const auto concerns = [&](const recovery::Access& access) {
+    return !arguments.check && (!arguments.user || access.noted.owner.user == arguments.user) &&
+           std::ranges::any_of(access.noted.touches, is_asked);
+  };
   const auto show = [&](const recovery::Access& access) {
-    if (arguments.check || (arguments.user && access.noted.owner.user != arguments.user)) return;
     for (const usage::Touch& touch : access.noted.touches) {
-      // A vague one may have lost its label.
-      const bool is_theirs =
-          !arguments.label || touch.label == arguments.label || (touch.is_vague && touch.label.empty());
-      if (is_theirs && touch.span().overlaps(wanted)) show_touch(arguments, access, touch);
+      if (is_asked(touch)) show_touch(arguments, access, touch);
     }
   };
   const std::vector<storage::Path> folders = arguments.archive().access_folders();
@@ -248,11 +256,19 @@ void show_accesses(const AccessArguments& arguments) {
         "--follow`");
   std::set<std::string> unfound(arguments.seals.begin(), arguments.seals.end());
   size_t gaps = 0;
+  bool has_lost_past = false;
   state::WallTime begins = state::WallTime::max();
   state::WallTime ends{};
   for (const storage::Path& folder : folders) {
-    const recovery::AccessSummary summary =
-        recovery::read_accesses(folder, {arguments.since, arguments.until, arguments.seals}, show);
+    recovery::AccessSummary summary;
+    try {
+      summary = recovery::read_accesses(folder, {arguments.since, arguments.until, arguments.seals, concerns},
+                                        show);
+    } catch (const storage::Damaged& damage) {
+      if (!recovery::is_set_aside(folder)) throw;
+      log::warning("{} was set aside, and {}", folder.string(), damage.what());
+      has_lost_past = true;
+    }
     if (summary.seal.empty()) continue;
     (arguments.check ? std::cout : std::cerr) << fmt::format(
         "the record runs from {} to {}{}\n", admin::format_time(summary.begins),
@@ -271,6 +287,7 @@ void show_accesses(const AccessArguments& arguments) {
     throw std::runtime_error(
         fmt::format("the record lacks the seal {}. Unless that is older than it keeps, it has been changed",
                     *unfound.begin()));
+  if (has_lost_past && !arguments.check && arguments.since <= begins) ++gaps;
   if (gaps > 0) throw CLI::RuntimeError(kRecordHasGap);
 }
 

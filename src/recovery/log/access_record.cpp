@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
-#include <unordered_map>
+#include <algorithm>
+#include <unordered_set>
 
 #include "admin/times.h"
 #include "base/check.h"
@@ -19,13 +20,14 @@ using state::WallTime;
 constexpr WallTime kUpkeepPeriod = 1h;
 constexpr WallTime kOldestVisit = 365 * 24h;  // A client may send any age.
 
-std::string digest_of(const consensus::Entry& link) {
-  const std::string_view bytes = link.payload.view();
+std::string digest_of(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   LARCH_CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data()) !=
               nullptr);
   return {digest.begin(), digest.end()};
 }
+
+std::string digest_of(const consensus::Entry& link) { return digest_of(link.payload.view()); }
 
 std::string seal_of(Index link, const std::string& digest) {
   const std::span bytes(reinterpret_cast<const unsigned char*>(digest.data()), digest.size());
@@ -68,6 +70,12 @@ Access access_in(const std::string& encoded, WallTime logged) {
           std::move(visit)};
 }
 
+// Any client can give a note any session and number, so only one that says the same is a repeat.
+std::string digest_of(usage::Visit visit) {
+  std::ranges::sort(visit.touches);
+  return digest_of(codec::encode(visit));
+}
+
 }  // namespace
 
 AccessWriter::AccessWriter(storage::Path folder, bool is_wanted, std::optional<std::chrono::days> keep,
@@ -84,7 +92,7 @@ void AccessWriter::open() try {
   next_ = link_in(stored);
   next_.previous = digest_of(stored);
 } catch (const storage::Damaged& damage) {
-  throw storage::Damaged(fmt::format("the record of access can't go on: {}. Move {} aside, and keep it",
+  throw storage::Damaged(fmt::format("the record of access can't go on: {}. Rename it {}.old, and keep it",
                                      damage.what(), folder_.string()));
 }
 
@@ -137,19 +145,15 @@ void AccessWriter::see_to_upkeep() try {
   log::error("nothing is deleted from the record of access: {}", damage.what());
 }
 
-AccessSummary read_accesses(const storage::Path& folder, const AccessQuestion& question,
-                            const std::function<void(const Access&)>& visit) {
-  const Index last = read_log_head(folder).last.index;
-  if (!last) return {};
-  const AccessLink newest = link_in(stored_link(folder, last));
-  const Index oldest = first_archived(folder);
-  if (oldest > newest.kept_from)
-    throw storage::Damaged(fmt::format("links {} to {} were deleted before their time",
-                                       newest.kept_from.value, oldest.value - 1));
+namespace {
 
-  AccessSummary summary{.begins = link_in(stored_link(folder, oldest)).time, .ends = newest.time};
-  LogReader reader(folder, question.since ? start_for(folder, *question.since, last) : oldest);
-  std::unordered_map<SessionId, uint64_t> visited;
+// Through the link `last`, which is `newest`.
+AccessSummary read_links(const storage::Path& folder, Index first, Index last, const AccessLink& newest,
+                         const AccessQuestion& question, const std::function<void(const Access&)>& visit,
+                         WallTime& reached) {
+  AccessSummary summary{.ends = newest.time};
+  LogReader reader(folder, first);
+  std::unordered_set<std::string> visited;
   const auto is_asked = [&](WallTime from, WallTime to) {
     return to >= question.since.value_or(to) && from <= question.until.value_or(from);
   };
@@ -176,15 +180,53 @@ AccessSummary read_accesses(const storage::Path& folder, const AccessQuestion& q
     }
     for (codec::Decoder accesses(link.accesses); !accesses.done();) {
       const auto access = accesses.next<Access>();
-      if (!is_asked(access.from, access.to)) continue;
-      uint64_t& newest_visit = visited[access.noted.session];
-      if (std::exchange(newest_visit, std::max(newest_visit, access.noted.number)) < access.noted.number)
+      if (is_asked(access.from, access.to) && (!question.concerns || question.concerns(access)) &&
+          visited.insert(digest_of(access.noted)).second)
         visit(access);
     }
+    reached = link.time;
     before = std::move(link);
   }
   summary.seal = seal_of(number, digest);
   return summary;
+}
+
+// None if it can't be read.
+std::optional<std::pair<Index, AccessLink>> end_of(const storage::Path& folder) try {
+  const Index last = read_log_head(folder).last.index;
+  return std::pair(last, last ? link_in(stored_link(folder, last)) : AccessLink{});
+} catch (const storage::Damaged&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+AccessSummary read_accesses(const storage::Path& folder, const AccessQuestion& question,
+                            const std::function<void(const Access&)>& visit) {
+  WallTime reached{};
+  try {
+    const auto end = end_of(folder);
+    if (end && !end->first) return {};
+    const Index oldest = first_archived(folder);
+    if (!end) {
+      // Only the end knows how late a note can be, so this reads on until it meets the damage.
+      read_links(folder, oldest, {UINT64_MAX}, {.longest_delay = 2 * kOldestVisit}, question, visit, reached);
+      throw storage::Damaged(fmt::format("the end of {} can't be read", folder.string()));
+    }
+    const auto& [last, newest] = *end;
+    if (oldest > newest.kept_from)
+      throw storage::Damaged(fmt::format("links {} to {} were deleted before their time",
+                                         newest.kept_from.value, oldest.value - 1));
+    const WallTime begins = link_in(stored_link(folder, oldest)).time;
+    const Index first = question.since ? start_for(folder, *question.since, last) : oldest;
+    AccessSummary summary = read_links(folder, first, last, newest, question, visit, reached);
+    summary.begins = begins;
+    return summary;
+  } catch (const storage::Damaged& damage) {
+    throw storage::Damaged(fmt::format("the record of access is damaged{}: {}",
+                                       reached == 0us ? "" : " after " + admin::format_time(reached),
+                                       damage.what()));
+  }
 }
 
 }  // namespace larch::recovery

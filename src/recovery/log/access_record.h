@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "recovery/log/log_archive.h"
-#include "usage/trail.h"
+#include "usage/visit.h"
 
 // Who touched which chart, taken out of the log so that it can be kept for longer. Its folder is laid out as
 // an archived log's. Each entry there is a link, which has the SHA-256 of the one before.
@@ -58,6 +58,7 @@ struct AccessQuestion {
   std::optional<state::WallTime> since;
   std::optional<state::WallTime> until;
   std::vector<std::string> seals;
+  std::function<bool(const Access&)> concerns;  // By default all do. Each that does is remembered.
 };
 
 struct AccessSummary {
@@ -68,8 +69,11 @@ struct AccessSummary {
   std::vector<std::string> seals_found;
 };
 
+// By an operator, as one that is damaged has to be.
+inline bool is_set_aside(const storage::Path& folder) { return folder.has_extension(); }
+
 // Visits each access between those times once, in the order of the log. Throws storage::Damaged if what it
-// reads has been changed, or if the record has lost either end.
+// reads has been changed, or if the record has lost either end. It first visits what lies before the damage.
 AccessSummary read_accesses(const storage::Path& folder, const AccessQuestion& question,
                             const std::function<void(const Access&)>& visit);
 

@@ -56,8 +56,7 @@ void BulkReads::on_read(const ReadJob& job) {
     if (!result.ok()) continue;
     if (const auto* page = std::get_if<Page>(&reads.reads[i])) {
       if (page->view || result.flag || !page->after.empty())
-        count({path, reads.session.id, words_for(page->root)},
-              page->view ? kOverAPage : result.nodes.packed.size());
+        count({path, reads.session.id, words_for(page->root)}, result.nodes.packed.size());
     } else if (const auto* get = std::get_if<Get>(&reads.reads[i])) {
       if (result.value) count_plain(get->key, result.value->size());
     } else if (!result.key.empty()) {  // A step in order. The cache answers the next ones from its fill.

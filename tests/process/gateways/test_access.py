@@ -1,9 +1,11 @@
 """`larch access` says who read or wrote which chart."""
 
+import contextlib
 import getpass
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -85,7 +87,7 @@ def test_each_kind_of_m_reference_is_noted_cached_or_not(archive, make_directory
              ('set x=^PAT(1,"name")', {"read ^PAT(1)"}),
              ('set x=$data(^PAT(2)),x=$order(^PAT(3,""))', {"read ^PAT(2)", "read ^PAT(3)"}),
              ('set x=$order(^PAT(3)),x=$data(^PAT),^OTHER(1)=1,^OR(101,1)=1 lock +^PAT(1),-^PAT(1)', set()),
-             ('set x=$query(^PAT(3,"name"))', {"read ^PAT(4)"}),
+             ('set x=$query(^PAT(3,"name"))', {"read ^PAT(3)", "read ^PAT(4)"}),
              ('set ^PAT(5,"a")=^PAT(6,"name") kill ^OR(100,7,0)',
               {"wrote ^PAT(5)", "read ^PAT(6)", "wrote ^OR(100,7)"}),
              ('tstart ():serial set ^PAT(7,"a")=^PAT(8,"name") tcommit', {"wrote ^PAT(7)", "read ^PAT(8)"}),
@@ -163,6 +165,54 @@ def test_an_outage_after_a_read_does_not_move_its_time(cluster, archive, make_di
     assert earliest <= after and before <= latest < resumed
 
 
+@pytest.mark.parametrize("end", ["os._exit(0)", "os.kill(os.getpid(), 9)", "os.execlp('true', 'true')"])
+def test_a_program_that_ends_without_a_close_is_listed(cluster, archive, end):
+    with contextlib.suppress(subprocess.CalledProcessError):
+        python(cluster, f'import os\ndb.set_label("ada")\ndb.get(("PAT", 1, "name"))\n{end}')
+    wait_for(lambda: not os.listdir(cluster.agents[0].socket + ".wills"))
+    assert touches(archive, "--label", "ada") == {"read ^PAT(1)"}
+
+
+def test_so_are_those_that_die_with_their_agent_and_only_once(cluster, archive, make_directory, dial):
+    m, omi = make_directory("--label", "DUZ").mumps(), dial()
+    omi.connect()
+    for chart in range(1, 9):
+        m.run(f'set DUZ=1,x=^PAT({chart},"name") hang .3')
+    omi.get(("^PAT", 9, "name"))
+    cluster.agents[0].kill()
+    m.process.kill()
+    m.process.wait()
+    cluster.agents[0].start()
+    wait_for(lambda: not os.listdir(cluster.agents[0].socket + ".wills"))
+    archive.catch_up()
+    assert sorted(each["first"] for each in accesses(archive)) == [f"^PAT({chart})" for chart in range(1, 10)]
+
+
+def test_nothing_that_is_left_among_the_wills_keeps_another_from_the_record(cluster, archive):
+    wills = Path(cluster.agents[0].socket + ".wills")
+    os.mkfifo(wills / "pipe")
+    (wills / "folder").mkdir()
+    (wills / "link").symlink_to(cluster.config)
+    for number, noise in enumerate([b"\xff" * 99, b"\0" * 99, b"\x7f"]):
+        (wills / str(number)).write_bytes(noise)
+    python(cluster, 'import os\ndb.get(("PAT", 1, "name"))\nos._exit(0)')
+    wait_for(lambda: len(os.listdir(wills)) == 3)
+    assert touches(archive) == {"read ^PAT(1)"} and cluster.config.exists()
+
+
+def test_a_read_before_a_pause_is_listed_with_both_its_ends(archive, make_directory):
+    m = make_directory().mumps()
+    m.run('set x=^PAT(1,"name")')
+    m.process.send_signal(signal.SIGSTOP)
+    paused = time.time()
+    time.sleep(4)
+    m.process.send_signal(signal.SIGCONT)
+    m.halt()
+    archive.catch_up()
+    times = re.findall(r"\S+Z", larch("access", "--from", archive.backups).stdout)
+    assert min(datetime.fromisoformat(each).timestamp() for each in times) < paused + 2
+
+
 @pytest.mark.sanitized
 def test_no_read_is_lost_or_doubled_by_crashes_of_the_leader_the_agent_and_the_archive(cluster, archive):
     def crash(process):
@@ -210,12 +260,28 @@ def test_a_changed_record_is_refused(cluster, archive):
         for words in (["--check"], ["^PAT(1)"]):
             done = larch("access", *words, "--from", archive.backups, check=False)
             assert done.returncode == 1 and file.name in done.stderr
+        assert larch("restore", "--check", "--from", archive.backups, check=False).returncode == 1
 
     file.parent.rename(archive.backups / "aside")
     archive.start()
     archive.catch_up()
     done = larch("access", "--check", "--seal", seal, "--from", archive.backups, check=False)
     assert done.returncode == 1 and "lacks the seal" in done.stderr
+
+
+def test_a_damaged_record_that_was_set_aside_is_a_gap_only_in_its_own_time(cluster, archive):
+    archive.catch_up()
+    archive.stop()
+    [file] = archive.backups.glob("access-*/*.log")
+    file.write_bytes(file.read_bytes()[:-1])
+    file.parent.rename(file.parent.with_suffix(".old"))
+    archive.start()
+    archive.catch_up()
+    since = archive.catch_up()
+    cluster.client("get", '^PAT(1,"name")')
+    assert touches(archive, "--since", since) == {"read ^PAT(1)"}
+    assert larch("access", "--from", archive.backups, check=False).returncode == 3
+    larch("access", "--check", "--from", archive.backups)
 
 
 def test_it_outlasts_the_backups_and_is_encrypted_with_them(cluster, archive, folder, monkeypatch):

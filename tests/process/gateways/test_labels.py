@@ -67,6 +67,15 @@ def test_a_write_never_has_the_next_users_label(cluster, make_directory, folder,
     assert [each for each in changes if not each["what"].startswith(f"set ^A({each['label']})=")] == []
 
 
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
+def test_a_transaction_has_the_label_of_its_commit(cluster, make_directory, folder, options):
+    m = make_directory("--label", "DUZ", *options).mumps()
+    with archiving(cluster, folder / "backups") as archive:
+        assert m.run("for i=1:1:20 set DUZ=1 tstart (DUZ) set ^A(i)=1 set DUZ=2 tcommit") == ""
+        archive.catch_up()
+    assert [each["label"] for each in archive.history("^A")] == ["2"] * 20
+
+
 def test_a_process_that_only_reads_is_labelled(cluster, make_directory):
     m = make_directory("--label", "DUZ").mumps()
     for user in ("ada", "grace"):

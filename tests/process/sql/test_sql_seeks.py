@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from cluster import wait_for
+
 pytestmark = pytest.mark.xdist_group("sql")
 
 NUMBERS = ["-1000", "-2.5", "-1", "0", ".001", ".5", "1", "2", "10", "11", "99.9", "100",
@@ -148,3 +150,13 @@ def test_conditions_and_joins_read_little_of_large_tables(sql):
     assert sql("""SET plan_cache_mode = force_generic_plan;
                   PREPARE one(int) AS SELECT name FROM p WHERE id = $1;
                   EXECUTE one(3); EXECUTE one(NULL); EXECUTE one(4)""") == ["N00003", "N00004"]
+
+
+def test_a_lookup_is_not_recorded_as_an_extract(own_sql):
+    cluster = own_sql.cluster
+    own_sql.load('^DRUG(7)="aspirin"', *(f'^PAT({number})="{"x" * 500}"' for number in range(1, 3001)))
+    own_sql("CREATE FOREIGN TABLE drug (id int, name text) SERVER larch OPTIONS (global '^DRUG(id)')")
+    own_sql("SELECT name FROM drug WHERE id = 7")
+    cluster.client("extract", "^PAT")
+    wait_for(lambda: "extract ^PAT" in cluster.admin("history", "--admin").stdout)
+    assert "^DRUG" not in cluster.admin("history", "--admin").stdout

@@ -66,6 +66,13 @@ TEST_F(AccessRecord, NeitherARepeatedEntryNorARepeatedVisitIsListedTwice) {
   EXPECT_EQ(summary_.gaps, 1U);
 }
 
+TEST_F(AccessRecord, NoNoteHidesAnotherOfItsSessionAndNumber) {
+  open();
+  log_encoded(1, {visit_of(99, {}, "eve"), visit_of(2, {}, "eve")});
+  log_days(2, 3);
+  EXPECT_THAT(read(), ElementsAre(99, 2, 2, 3));
+}
+
 TEST_F(AccessRecord, AVisitIsFoundAtItsOwnTimeHoweverLateItWasLogged) {
   open();
   log_days(1, 4);
@@ -75,6 +82,16 @@ TEST_F(AccessRecord, AVisitIsFoundAtItsOwnTimeHoweverLateItWasLogged) {
   fs::resize_file(file(1), fs::file_size(file(1)) + 1);  // Neither end is read through.
   fs::resize_file(file(19), 1);
   EXPECT_THAT(read({.since = day(4), .until = day(5)}), ElementsAre(4, 5));
+}
+
+TEST_F(AccessRecord, WhatLiesBeforeADamagedEndIsStillListed) {
+  open();
+  log_days(1, 4);
+  fs::resize_file(file(4), 1);
+  size_t listed = 0;
+  EXPECT_THAT([&] { read_accesses(folder_, {.until = day(2)}, [&](const Access& /*any*/) { ++listed; }); },
+              ThrowsMessage<storage::Damaged>(HasSubstr("damaged after " + admin::format_time(day(3)))));
+  EXPECT_EQ(listed, 2U);
 }
 
 TEST_F(AccessRecord, OnlyItsOwnRetentionMayDelete) {

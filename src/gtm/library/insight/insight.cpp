@@ -108,7 +108,8 @@ void attach(Process& process, Runs& its_runs) {
   }
   if (label == nullptr) return;
   // Here a run ends more cheaply than in the middle of the command.
-  for (const Operation operation : {Operation::begin_locks, Operation::begin_transaction}) {
+  for (const Operation operation :
+       {Operation::begin_locks, Operation::begin_transaction, Operation::commit}) {
     process.interpreter().before(operation, [](Call&) {
       const SignalsPostponed postponed;
       follow_label(/*in_reference=*/false);
