@@ -6,6 +6,6 @@
 
 **Cause.** Tables replace what a terminal can't show, and their M text was in a dialect that has such bytes.
 
-**Fix.** M text in a table is in the dialect for listings, which now writes every character that a table wouldn't show as `$ZCH` or `$C`. In other cells, a byte that is not UTF-8 shows as its number, so that two labels stay apart.
+**Fix.** M text in a table is in the dialect for listings, which now writes every character that a table wouldn't show as `$ZCH` or `$C`. `history` and `access` give labels so too. Other cells still show `?`.
 
 **Tests.** `test_what_history_prints_stores_the_same_bytes_again`.

@@ -14,8 +14,7 @@ std::string printable(std::string_view text) {
   while (!text.empty()) {
     const std::optional<utf8::Character> first = utf8::first_character(text);
     const size_t size = first ? first->size : 1;
-    if (!first) shown += fmt::format("\\x{:02X}", static_cast<uint8_t>(text.front()));
-    if (first) shown += utf8::is_shown(first->code) ? text.substr(0, size) : "?";
+    shown += first && utf8::is_shown(first->code) ? text.substr(0, size) : "?";
     text.remove_prefix(size);
   }
   return shown;

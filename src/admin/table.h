@@ -8,8 +8,8 @@ namespace larch::admin {
 
 using Row = std::vector<std::string>;
 
-// Aligned columns. Cells hold text that clients chose, so control characters become `?`, and a byte that is
-// not UTF-8 its number. Give M text in Dialect::utf8_listing, which stays as it is.
+// Aligned columns. What a terminal can't show becomes `?`, since cells hold text that clients chose. Give M
+// text in Dialect::utf8_listing, which stays as it is.
 std::string format_table(std::vector<Row> rows);
 
 // Such as 0.3s, 42s, 5m07s or 3h05m.
