@@ -12,6 +12,7 @@ from pathlib import Path
 
 from archiving import archiving
 from cluster import LARCH, Process, wait_for
+from known_issues import known_issue, promised
 from test_disks import faulty_disk, restart_on_faulty_disk
 from witnesses import copy_witness
 
@@ -143,6 +144,26 @@ def test_a_time_is_in_doubt_if_an_outage_may_hide_that_fast_clocks_were_put_righ
         archiver.catch_up()
     done = archiver.recover("^ORD", "--at", moment, check=False)
     assert done.returncode == 1 and "clocks jumped" in done.stderr, done.stdout
+
+
+@known_issue("any one server's leap makes the last outage pass for a jump of all the clocks")
+def test_one_clock_that_leaps_after_an_outage_puts_no_time_in_doubt(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        cluster.client("set", "^ORD(1)", "aspirin")
+        moment = archiver.catch_up()
+        time.sleep(1)
+        cluster.client("set", "^ORD(2)", "saline")
+        for server in cluster.servers.values():
+            server.stop()
+        time.sleep(5)
+        for server in cluster.servers.values():
+            server.start(faulty_disk(folder / f"fault-{server.id}"))
+        cluster.await_sound()
+        leaper = cluster.followers()[0]
+        (folder / f"fault-{leaper.id}").symlink_to("leap:12")
+        wait_for(lambda: "jumped ahead" in cluster.admin("history", "--admin").stdout)
+        archiver.catch_up()
+    promised(archiver.recover("^ORD", "--at", moment, check=False).returncode == 0)
 
 
 def test_equal_disks_that_fill_refuse_growth_and_go_on_serving(cluster, folder):

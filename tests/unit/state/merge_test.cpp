@@ -5,6 +5,7 @@
 #include "state/merges/merge_marks.h"
 #include "state/restore.h"
 #include "state/views/verify_marks.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -50,6 +51,14 @@ TEST_F(LargeMerge, IsAcknowledgedAtOnceAndWholeAtEveryStepAndRestart) {
     ASSERT_EQ(merged_nodes(), kNodes);
   } while (!driver.apply({{kAttachment, MergeStep{}}}).merging.empty());
   EXPECT_EQ(count_in(evaluate(driver.memory(), Page{merge.destination})), kNodes);
+}
+
+TEST_F(LargeMerge, KnownIssueASmallKillInTheSourceTakesNoRoomOnNearlyFullDisks) {
+  for (const int64_t copy : {1, 2, 3}) driver.call(client, Merge{Key::of("TO", copy), merge.source});
+  driver.apply({{kAttachment, Advised{client.request(Kill{merge.source.child(kNodes - 1)}),
+                                      {.is_short_of_space = true}}}});
+  ASSERT_TRUE(driver.receive(client).value().ok());
+  expect_broken(count_in(evaluate(driver.memory(), Page{Key::of("TO")})) <= 1);
 }
 
 // A leader logs no step while the disks are nearly full.
