@@ -10,4 +10,6 @@
 
 **Tests.** `test_the_write_that_follows_lost_output_fails` and the two after it. The simulator's devices fail, and catch `forget_lost_output`.
 
+A second tester found the same in a bare `TSTART`, whose `TCOMMIT` now fails.
+
 **Cost.** Three more system calls for a run that holds output for a socket.

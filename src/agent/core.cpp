@@ -84,6 +84,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport),
+      name_of_user_(options.name_of_user),
       greeting_{options.cluster, options.charts},
       introduction_(options.introduction),
       table_(options.table),
@@ -491,6 +492,13 @@ void Core::let_in(Instant now, Door::Call&& call) {
                                                      : on_reads(now, client, call.second);
 }
 
+// Whatever the client has said.
+void Core::name_sender(const Client& client, SignalJob& order) const {
+  const wire::Peer* peer = transport_.peer(connection_of(client.route));
+  order.sender.value = peer != nullptr && peer->user ? name_of_user_(*peer->user) : "an unknown user";
+  log::info("{} asks to {}", peer != nullptr ? peer->address : "a client", describe_signal(order));
+}
+
 void Core::on_request(Instant now, Client& client, wire::Message& message) {
   if (client.uses_door && !door_.lets_pass(now, client.route, message))
     return hold_back(client, std::move(message));
@@ -505,6 +513,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
+  if (auto* order = std::get_if<SignalJob>(&request.command)) name_sender(client, *order);
   if (client.uses_door) door_.on_sent(now, client.route, message);
   Cache* const readers = cache_for(client.follows);
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, readers, request.session);

@@ -23,7 +23,8 @@ struct Options {
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
   std::string cluster;             // Its id. Without one, clients get no Greeting.
   std::optional<wire::Introduction> introduction;
-  std::vector<Key> charts;  // As in the Greeting.
+  std::vector<Key> charts;                             // As in the Greeting.
+  std::string (*name_of_user)(uint32_t id) = nullptr;  // For a transport whose peers have users.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues calls only at
@@ -105,6 +106,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
   void hold_back(const Client& client, wire::Message&& call);
   void let_in(Instant now, Door::Call&& call);
+  void name_sender(const Client& client, SignalJob& order) const;
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message, bool has_waited = false);
   bool answer_from_cache(Instant now, Cache& cache, Client& client, const wire::Reads& reads);
@@ -118,6 +120,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void dismiss(const Client& client, const std::string& reason);
 
   wire::Transport& transport_;
+  std::string (*const name_of_user_)(uint32_t id);
   const wire::Greeting greeting_;
   const std::optional<wire::Introduction> introduction_;
   const cache::LeaseTable table_;

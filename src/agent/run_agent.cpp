@@ -6,6 +6,7 @@
 #include "agent/probate.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "base/users.h"
 #include "gateway/omi/port/listener.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
@@ -57,7 +58,8 @@ void run(const config::Config& config) {
                       .clients_spin = loop.may_spin(),
                       .cluster = config.cluster_id(),
                       .introduction = wire::Introduction::of_this_process(),
-                      .charts = config.audit.charts});
+                      .charts = config.audit.charts,
+                      .name_of_user = name_of_user});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);

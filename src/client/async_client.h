@@ -60,6 +60,9 @@ struct SessionOptions {
   // None retries for ever.
   std::optional<Duration> give_up_after;
   std::function<void(SessionState)> on_state;
+  // For an M process, which must have no thread for callbacks: `on_state` is called on the loop's instead.
+  // So it must return at once, and make no call.
+  bool reports_on_loop = false;
   // Asked before each renewal, for a session that is run on behalf of another process. Only for an
   // AsyncClient.
   std::function<bool()> is_alive;

@@ -31,7 +31,7 @@ SessionLink::SessionLink(std::shared_ptr<Connection> connection, SessionOptions 
     : connection_(std::move(connection)) {
   if (options.is_alive) throw Error(Status::invalid, "is_alive is only for an AsyncClient");
   options.is_alive = [] { return !client::has_program_ended(); };
-  if (options.on_state) {
+  if (options.on_state && !options.reports_on_loop) {
     on_state_ = std::make_shared<std::function<void(SessionState)>>(std::move(options.on_state));
     // The session doesn't call it once its handle is gone.
     options.on_state = [this](SessionState state) {

@@ -91,8 +91,9 @@ std::function<std::string()> digest(state::Machine& machine, storage::RocksStore
 
 std::function<std::string()> list_acts(const state::Machine& machine, const json& asked) {
   return [acts = machine.acts(), is_bare = asked.value("bare", false)]() mutable {
-    if (is_bare) {
-      for (state::Act& act : acts) act.what = without_subscripts(act.what);
+    for (state::Act& act : acts) {
+      if (is_bare) act.what = without_subscripts(act.what);
+      if (act.kind == state::Act::Kind::signal) act.kind = state::Act::Kind::order;  // For tools of 0.10.0.
     }
     return codec::encode(acts);
   };

@@ -150,7 +150,7 @@ Peer describe_peer(Socket& socket) {
   if (getsockopt(socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
     throw std::system_error(errno, std::generic_category(), "SO_PEERCRED");
   }
-  return {.address = fmt::format("process {}", credentials.pid)};
+  return {.address = fmt::format("process {}", credentials.pid), .user = credentials.uid};
 }
 
 void send_with_descriptor(Socket& socket, std::string_view bytes, int descriptor) {

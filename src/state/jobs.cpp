@@ -23,6 +23,9 @@ Result signal_job(Tables& tables, const SignalJob& order, std::vector<Outgoing>&
   if (hold == nullptr) return {};
   Session& session = *tables.sessions.find(hold->holder->key.session);
   LARCH_CHECK(!session.ended());
+  if (const std::string& sender = order.sender.value;
+      !sender.empty() && sender != "root" && sender != session.identity.owner.user)
+    return Result::failure(Status::denied, "only root and the job's own user may signal it");
   const std::optional<Caller> listener = session.progress.listener.value;
   if (!listener) return Result::failure(Status::invalid, "that job or its agent is too old to take signals");
   tables.sessions.count_signal(session, order.signal);

@@ -28,8 +28,8 @@ struct Stamp {
 // Something that an operator asked for. It may be logged more than once.
 struct Act {
   // Each has its own room in the record, so that no agent can crowd out what operators did.
-  enum class Kind : uint8_t { order, extract, refusal };
-  friend constexpr Kind last_value(Kind /*any*/) { return Kind::refusal; }
+  enum class Kind : uint8_t { order, extract, refusal, signal };  // The last only from format 9.
+  friend constexpr Kind last_value(Kind /*any*/) { return Kind::signal; }
 
   WallTime time{};
   std::string certificate;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/codec.h"
 
@@ -16,8 +17,16 @@ struct SignalJob {
 
   uint32_t job = 0;
   JobSignal signal = JobSignal::interrupt;
-  LARCH_OPEN_FIELDS(job, signal)
+  // The agent fills in its client's user. As between processes, that must be root or the job's own.
+  Since<9, std::string> sender;
+  LARCH_OPEN_FIELDS(job, signal, sender)
 };
+
+// Such as "stop job 12345678 for ann".
+inline std::string describe_signal(const SignalJob& order) {
+  return (order.signal == JobSignal::stop ? "stop job " : "interrupt job ") + std::to_string(order.job) +
+         (order.sender.value.empty() ? "" : " for " + order.sender.value);
+}
 
 // `nodes`: the first jobs in that range, each with an encoded wire::JobInfo as its value. `flag`: there are
 // more.

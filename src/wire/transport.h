@@ -22,6 +22,7 @@ struct Peer {
   std::string address;  // For logs. An accepted connection's says little, since routers rewrite it.
   uint8_t version = kNewestVersion;  // Of the wire format, as both sides speak it.
   std::string rights;                // That the certificate was made with, as the text of Rights.
+  std::optional<uint32_t> user;      // Of a local process, by the kernel's word.
 };
 
 // A connection delivers each message once, or closes. They arrive in order, except that between machines one

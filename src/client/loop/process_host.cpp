@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -13,21 +12,14 @@
 #include <filesystem>
 
 #include "base/random.h"
+#include "base/users.h"
 
 namespace larch::client {
 namespace {
 
-std::string user_name() {
-  passwd entry{};
-  passwd* found = nullptr;
-  std::array<char, 4096> buffer{};
-  ::getpwuid_r(::getuid(), &entry, buffer.data(), buffer.size(), &found);
-  return found != nullptr ? found->pw_name : std::to_string(::getuid());
-}
-
 wire::Owner this_process() {
   const auto self = wire::Introduction::of_this_process();
-  return {self.machine, self.process, user_name(), program_invocation_short_name, self.release};
+  return {self.machine, self.process, name_of_user(::getuid()), program_invocation_short_name, self.release};
 }
 
 // Whether this process can reach that folder from the root, even after it has dropped its privileges.

@@ -15,7 +15,7 @@ add_custom_command(OUTPUT ${carried} DEPENDS larch_courier courier/carried.s
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
 add_library(larch_gtm MODULE ${sources} ${carried})
 set_target_properties(larch_gtm PROPERTIES OUTPUT_NAME larch-gtm LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-target_link_libraries(larch_gtm PRIVATE larch_client larch_gnp larch_gtm_setup)
+target_link_libraries(larch_gtm PRIVATE larch_client larch_gnp larch_gtm_setup larch_job_file)
 # Every M process pays for each page that is relocated, and none has a C++ library of its own to share.
 target_link_options(larch_gtm PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/src/capi/exports.map
                     LINKER:--build-id LINKER:--gc-sections LINKER:-z,now LINKER:-z,nodelete

@@ -20,6 +20,7 @@
 #include "gtm/library/guards/views.h"
 #include "gtm/library/guards/zshow.h"
 #include "gtm/library/insight/insight.h"
+#include "gtm/library/jobs/expired_jobs.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/jobs/listing_commands.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -61,6 +62,7 @@ void close_session() {
   process->on_exit();
   if (!process->is_forked()) transactions->before_exit();
   process->close();
+  if (!process->is_forked()) unlist_expired_job();
 }
 
 // The engine ends in this way after an error in its exit handler.

@@ -10,6 +10,7 @@
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/host.h"
+#include "gtm/library/jobs/expired_jobs.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/rewind/rewind.h"
 #include "gtm/setup/notices.h"
@@ -53,8 +54,11 @@ Session& Process::session() {
   if (session_) return *session_;
   if (!client_)
     client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
-  session_.emplace(client_->start_session(
-      {.shows_warnings = false, .has_one_holder = true, .wants_reprieves = settings_.reopens}));
+  session_.emplace(client_->start_session({.on_state = on_session_state,
+                                           .reports_on_loop = true,
+                                           .shows_warnings = false,
+                                           .has_one_holder = true,
+                                           .wants_reprieves = settings_.reopens}));
   // So that the agent has its first news by the first read.
   floor_.want_to_follow(*session_, speculation_ != nullptr);
   return *session_;

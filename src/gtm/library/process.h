@@ -65,6 +65,7 @@ class Process {
 
   Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
   Session& unsettled_session() { return session_ ? *session_ : session(); }  // This never waits.
+  const Client& client() const { return *client_; }                          // Once there is a session.
   SessionState state() { return unsettled_session().state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);

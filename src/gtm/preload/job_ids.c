@@ -14,6 +14,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "job_file.h"
+
 enum { kDigits = 8, kFirstJob = 10000000, kLastJob = 99999999 };
 
 // Each of the functions takes only integers and pointers, and so passes them in registers.
@@ -27,7 +29,7 @@ typedef intptr_t Function(intptr_t, intptr_t, intptr_t, intptr_t, intptr_t);
   }                                                                           \
   __attribute__((constructor)) static void look_up_##name(void) { (void)next_##name(); }
 
-// 0 unless the job shares this folder, and can be seen from here. See library/jobs/job_numbers.h.
+// 0 unless the job shares this folder, and can be seen from here.
 static pid_t process_of(pid_t job) {
   static _Atomic int kept = -1;
   int file = kept;
@@ -38,16 +40,14 @@ static pid_t process_of(pid_t job) {
     file = open(path, O_RDONLY | O_CLOEXEC);
   }
   if (file < 0) return 0;
-  // Unlike F_GETLK, this sees the process's own lock too.
-  struct flock byte = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = job, .l_len = 1};
-  const int is_held = fcntl(file, F_OFD_GETLK, &byte) == 0 && byte.l_type != F_UNLCK;
+  const pid_t holder = holder_of_job(file, job, getenv("larch_gtm_agent"));
   is_attached ? (void)(kept = file) : (void)close(file);
-  return is_held && byte.l_pid > 0 ? byte.l_pid : 0;
+  return holder > 0 ? holder : 0;
 }
 
 // Returns an errno. The shell prints the status, since the program may reap any child by itself.
 static int signal_far_job(pid_t job, int signal) {
-  if (getenv("larch_gtm_program") == NULL) return ESRCH;  // The environment of release 0.9.0.
+  if (getenv("larch_gtm_program") == NULL) return ESRCH;
   const char* order = signal == SIGTERM ? "--stop" : signal == SIGUSR1 ? "--interrupt" : "";
   char command[160];
   (void)snprintf(command, sizeof command,

@@ -38,18 +38,40 @@ std::string gde_commands(const Settings& settings) {
 // It may just have been replaced by the next release's.
 std::string this_program() { return fs::read_symlink("/proc/self/exe").replace_filename("larch"); }
 
+std::string compile_status_routine(const Installation& gtm) {
+  Environment environment{{"gtmroutines", "."}};
+  for (const char* name : {"gtm_chset", "gtm_icu_version", "LC_ALL", "LC_CTYPE", "LANG"}) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    if (const char* value = std::getenv(name); value != nullptr && is_utf8_mode()) environment[name] = value;
+  }
+  replace_file(gtm.workplace() / kStatusSource, kStatusRoutine);
+  gtm.run({"mumps", "-embed_source", std::string(kStatusSource)}, environment, "",
+          gtm.workplace() / kStatusObject);
+  return read_file(gtm.workplace() / kStatusObject);
+}
+
+// With its object, since its users may be unable to write there. No login fails for want of that.
+fs::path prepare_routines(const Installation& gtm, const SharedFolder& shared) {
+  const std::string name = is_utf8_mode() ? "routines-utf8" : "routines";
+  SharedFolder::Files files{{kStatusSource, std::string(kStatusRoutine)}};
+  try {
+    files.emplace_back(kStatusObject, shared.remembered(name + ".memo", gtm.build() + files.front().second,
+                                                        [&] { return compile_status_routine(gtm); }));
+    return shared.put_together(name, files);
+  } catch (const std::runtime_error&) {
+    return shared.put_together(name, {files.front()});
+  }
+}
+
 Environment prepare_library(const SharedFolder& shared, const Settings& settings) {
   if (!shared.keep(kJobsFile)) {
     replace_file(shared.workplace() / kJobsFile, "");
     shared.add(kJobsFile);
   }
-  shared.put(name_for_this_build(kCallOutFile), kCallOutTable);
-  shared.put(kStatusSource, kStatusRoutine);
-  shared.keep(kStatusObject);
   Environment environment = settings.environment();
   environment.insert({{"larch_gtm_library", keep_library(shared, settings.folder)},
                       {"larch_gtm_program", this_program()},
-                      {"GTMXC_larch", settings.folder / name_for_this_build(kCallOutFile)}});
+                      {"GTMXC_larch", shared.put(name_for_this_build(kCallOutFile), kCallOutTable)}});
   return environment;
 }
 
@@ -114,9 +136,9 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
                           shell_quoted(". " + routines.string()));
   // By the variable, so that the next `eval` replaces it. YottaDB shows its value in $ZROUTINES, which
   // programs must be able to set again.
-  if (environment.at("larch_gtm_folder").find_first_of(" \t()*$") == std::string::npos) {
-    commands += R"(case "$gtmroutines" in *'$larch_gtm_folder'*) ;; )"
-                R"(*) export gtmroutines="$gtmroutines \$larch_gtm_folder" ;; esac)"
+  if (environment.at("larch_gtm_routines").find_first_of(" \t()*$") == std::string::npos) {
+    commands += R"(case "$gtmroutines" in *'$larch_gtm_routines'*) ;; )"
+                R"(*) export gtmroutines="$gtmroutines \$larch_gtm_routines" ;; esac)"
                 "\n";
   }
   return commands + fmt::format(
@@ -146,12 +168,13 @@ std::string write_global_directory(DirectoryOptions options) {
     throw std::runtime_error("this GT.M keeps its local variables in an unknown way, so leave out --label");
   settings.has_failed_proof = settings.runs && !can_rewind(gtm, shared, settings.layout);
   Environment environment = prepare_library(shared, settings);
-  environment.insert({{"gtm_dist", gtm.folder()}, {"GTCM_0", std::string(kInProcessAddress)}});
+  environment.insert({{"gtm_dist", gtm.folder()},
+                      {"larch_gtm_routines", prepare_routines(gtm, shared)},
+                      {"GTCM_0", std::string(kInProcessAddress)}});
   // Until this last command, kShellGuard holds.
-  std::string commands =
-      shell_commands(environment, gtm.routines(is_utf8_mode())) +
-      fmt::format("export gtmgbldir={}\n", shell_quoted((folder / kDirectoryFile).string()));
-  shared.put(kDirectoryFile, directory);
+  std::string commands = shell_commands(environment, gtm.routines(is_utf8_mode()));
+  commands +=
+      fmt::format("export gtmgbldir={}\n", shell_quoted(shared.put(kDirectoryFile, directory).string()));
   shared.leave_workplace();
   return commands;
 }

@@ -71,7 +71,8 @@ void Installation::run(const std::vector<std::string>& command, const Environmen
   const fs::path restrictions = home_ / "restrict.txt";
   if (fs::exists(restrictions) && ::access(restrictions.c_str(), W_OK) != 0) {
     message += fmt::format(
-        ". {} restricts this user: have one whom it doesn't run the same command once, after which it needs "
+        ". {} restricts this user: have root or the folder's owner run the same command once, after which it "
+        "needs "
         "none of GT.M's tools",
         restrictions.string());
   }

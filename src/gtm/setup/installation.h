@@ -24,7 +24,7 @@ class Installation {
   // Where GT.M's own utility routines are.
   std::filesystem::path routines(bool utf8) const;
 
-  // Runs a tool, always in M mode. Returns whether it exited 0.
+  // Runs a tool, in M mode unless that environment says otherwise. Returns whether it exited 0.
   bool succeeds(std::vector<std::string> command, Environment environment,
                 const std::string& input = "") const;
   // A tool may exit 0 after failing, so this also expects `product` to exist.

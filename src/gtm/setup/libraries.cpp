@@ -105,9 +105,7 @@ fs::path keep_library(const SharedFolder& shared, const fs::path& folder) {
                             folder.string()));
     return find_library(kLibrary);
   }
-  const std::string name = name_for_this_build(kLibrary);
-  shared.put(name, installed_library().bytes);
-  return folder / name;
+  return shared.put(name_for_this_build(kLibrary), installed_library().bytes);
 }
 
 }  // namespace larch::gtm

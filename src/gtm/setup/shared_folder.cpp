@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <system_error>
 
@@ -15,6 +16,9 @@ namespace larch::gtm {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr mode_t kOthersWrite = S_IWGRP | S_IWOTH;
+constexpr std::string_view kUsersFiles = "user";
 
 [[noreturn]] void fail(std::string_view verb, const fs::path& path) {
   throw std::system_error(errno, std::generic_category(), fmt::format("can't {} {}", verb, path.string()));
@@ -34,7 +38,15 @@ bool rename_unless_taken(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
-SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) { fs::create_directories(folder_); }
+SharedFolder::SharedFolder(fs::path folder) : folder_(std::move(folder)) {
+  fs::create_directories(folder_);
+  struct stat status {};
+  if (::stat(folder_.c_str(), &status) != 0) fail("open", folder_);
+  owner_ = status.st_uid;
+  is_closed_ = (status.st_mode & kOthersWrite) == 0;
+  // Without that bit, each user can replace what another has checked. Only the owner and root can set it.
+  if (!is_closed_ && (status.st_mode & S_ISVTX) == 0) ::chmod(folder_.c_str(), status.st_mode | S_ISVTX);
+}
 
 const fs::path& SharedFolder::workplace() const {
   if (claim_) return workplace_;
@@ -79,24 +91,88 @@ void SharedFolder::add(std::string_view name) const {
   if (!rename_unless_taken(draft, path)) fail("write", path);
 }
 
-std::optional<std::string> SharedFolder::contents_of(std::string_view name) const {
-  const fs::path path = folder_ / name;
-  if (!fs::is_regular_file(fs::symlink_status(path)) || !open_entry(path)) return std::nullopt;
+bool SharedFolder::is_trusted(const fs::path& path, fs::file_type type) const {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 && (status.st_mode & kOthersWrite) == 0 &&
+         (status.st_uid == 0 || status.st_uid == owner_ || status.st_uid == ::geteuid()) &&
+         fs::symlink_status(path).type() == type;
+}
+
+std::optional<std::string> SharedFolder::contents_of(const fs::path& path) const {
+  if (!is_trusted(path, fs::file_type::regular) || !open_entry(path)) return std::nullopt;
   return read_file(path);
 }
 
-void SharedFolder::put(std::string_view name, std::string_view contents) const {
-  if (contents_of(name) == contents && keep(name)) return;
-  replace_file(workplace() / name, contents);
-  if (!give_access(workplace() / name)) fail("write", workplace() / name);
-  fs::rename(workplace() / name, folder_ / name);
+// Another user may have taken its name.
+fs::path SharedFolder::own_subfolder(std::string_view name) const {
+  for (int number = 0;; ++number) {
+    fs::path path = folder_ / fmt::format("{}.{}.{}", name, ::geteuid(), number);
+    if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail("write to", folder_);
+    const net::Descriptor entry = open_entry(path);
+    struct stat status {};
+    if (entry && ::fstat(entry.get(), &status) == 0 && status.st_uid == ::geteuid() &&
+        is_trusted(path, fs::file_type::directory) && ::fchmod(entry.get(), 0755) == 0)
+      return path;
+  }
+}
+
+std::vector<fs::path> SharedFolder::trusted_subfolders(std::string_view name) const {
+  std::vector<fs::path> found;
+  for (const fs::path& path :
+       fs::directory_iterator(folder_, fs::directory_options::skip_permission_denied)) {
+    if (path.stem().stem() == name && is_trusted(path, fs::file_type::directory)) found.push_back(path);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+std::vector<fs::path> SharedFolder::places_of(std::string_view name) const {
+  std::vector<fs::path> places{folder_ / name};
+  for (const fs::path& subfolder : trusted_subfolders(kUsersFiles)) places.push_back(subfolder / name);
+  return places;
+}
+
+fs::path SharedFolder::draft_of(std::string_view name, std::string_view contents) const {
+  fs::path draft = workplace() / name;
+  replace_file(draft, contents);
+  if (!give_access(draft)) fail("write", draft);
+  return draft;
+}
+
+fs::path SharedFolder::put(std::string_view name, std::string_view contents) const {
+  for (fs::path& place : places_of(name)) {
+    if (contents_of(place) == contents) return place;
+  }
+  const fs::path draft = draft_of(name, contents);
+  fs::path path = folder_ / name;
+  if (!rename_unless_taken(draft, path)) fail("write", path);
+  if (contents_of(path) == contents) return path;
+  struct stat taken {};
+  const uid_t user = ::geteuid();
+  const bool may_replace = ::lstat(path.c_str(), &taken) == 0 && !S_ISDIR(taken.st_mode) &&
+                           (user == 0 || user == owner_ || user == taken.st_uid);
+  if (!may_replace) path = own_subfolder(kUsersFiles) / name;
+  fs::rename(draft_of(name, contents), path);
+  return path;
+}
+
+fs::path SharedFolder::put_together(std::string_view subfolder, const Files& files) const {
+  for (const fs::path& place : is_closed_ ? std::vector{folder_} : trusted_subfolders(subfolder)) {
+    const auto is_there = [&](const auto& file) { return contents_of(place / file.first) == file.second; };
+    if (std::ranges::all_of(files, is_there)) return place;
+  }
+  fs::path place = is_closed_ ? folder_ : own_subfolder(subfolder);
+  for (const auto& [name, contents] : files) fs::rename(draft_of(name, contents), place / name);
+  return place;
 }
 
 std::string SharedFolder::remembered(std::string_view name, const std::string& key,
                                      const std::function<std::string()>& make) const {
   const std::string heading = key + '\0';
-  if (const auto kept = contents_of(name); kept && kept->starts_with(heading))
-    return kept->substr(heading.size());
+  for (const fs::path& place : places_of(name)) {
+    if (const auto kept = contents_of(place); kept && kept->starts_with(heading))
+      return kept->substr(heading.size());
+  }
   std::string made = make();
   put(name, heading + made);
   return made;

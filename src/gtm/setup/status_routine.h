@@ -4,7 +4,7 @@
 
 namespace larch::gtm {
 
-// It goes in the settings' folder, which is the last of `gtmroutines`.
+// It goes in the last folder of `gtmroutines`.
 inline constexpr std::string_view kStatusSource = "_LarchJobs.m";
 inline constexpr std::string_view kStatusObject = "_LarchJobs.o";
 inline constexpr std::string_view kStatusRoutine = R"M(%LarchJobs ; Shows the jobs of every machine.

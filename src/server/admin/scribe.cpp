@@ -50,7 +50,9 @@ void Scribe::record(Instant now, Path path, state::Act::Kind kind, const std::st
 void Scribe::end_minute(Instant now, LeaderTerm* leader) {
   for (const auto& [whose, minute] : std::exchange(minutes_, {})) {
     if (minute.more == 0) continue;
-    const char* verb = whose.second == state::Act::Kind::refusal ? "refused:" : "extract";
+    const char* verb = whose.second == state::Act::Kind::refusal  ? "refused:"
+                       : whose.second == state::Act::Kind::signal ? "signal"
+                                                                  : "extract";
     const std::string what = fmt::format("{} {} more in the last minute", verb, minute.more);
     add(now, {.certificate = whose.first, .what = what, .kind = whose.second}, leader);
   }

@@ -152,6 +152,8 @@ bool Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reque
     command = Commit{.refusal = std::move(refusal)};
     return false;
   }
+  if (const auto* order = std::get_if<SignalJob>(&command); order != nullptr && format_ >= state::kFormat9)
+    scribe_.record(now, path, state::Act::Kind::signal, describe_signal(*order), &leader);
   if (was_read_under_others(rights, command)) {
     command = Commit{.refusal = Refusal{Refusal::Cause::written}};
     return false;

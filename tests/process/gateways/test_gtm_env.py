@@ -73,12 +73,42 @@ def test_all_may_read_the_files_and_none_but_their_owner_change_them(shared, log
     assert all(may("-r", name) and not may("-w", name) for name in ["jobs", "larch.gld", table, library])
 
 
+LOADED = '&& echo $larch_gtm_library $GTMXC_larch $gtmgbldir $larch_gtm_routines $larch_gtm_routines/*'
+LINK = """ && LD_PRELOAD= $gtm_dist/mumps -run %XCMD 'write $text(+0^%LarchJobs)' """
+
+
+@needs_root
+def test_no_user_chooses_code_that_another_loads(shared, log_in):
+    def loaded_by(user):
+        return [Path(word) for word in output_of(log_in(user, then=LOADED)).split()]
+
+    def as_ann(*command):
+        return subprocess.call(command, user=ANN, group=ANN, extra_groups=[GROUP], stderr=subprocess.DEVNULL)
+
+    loaded_by(ANN)
+    for memo in shared.glob("*layout.memo"):
+        memo.write_bytes(memo.read_bytes() + b" spoilt")
+    assert as_ann("mkdir", shared / f"user.{BOB}.0", shared / "routines.0.0") == 0
+    assert {path.stat().st_uid for path in loaded_by(BOB)} == {BOB}
+    assert {path.stat().st_uid for path in loaded_by(0)} == {0}
+    for path in loaded_by(BOB):
+        assert as_ann("mv", path, shared / "aside") != 0 and as_ann("touch", path) != 0
+
+
+@needs_root
+def test_the_routine_of_jobs_links_for_a_user_who_cannot_write_to_the_folder(shared, log_in):
+    shared.chmod(0o755)
+    output_of(log_in(0))
+    assert output_of(log_in(ANN, then=LINK)) == "%LarchJobs"
+
+
 def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
     logins = [subprocess.Popen([LARCH, "gtm-env", *NO_AGENT, folder], stdout=subprocess.DEVNULL)
               for _ in range(4)]
     assert [login.wait(60) for login in logins] == [0] * 4
     assert sorted(path.name for path in folder.iterdir()) == [
-        "_LarchJobs.m", "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo", "proof.memo"]
+        "_LarchJobs.m", "_LarchJobs.o", "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo",
+        "proof.memo", "routines.memo"]
     with (folder / "larch.gld").open() as in_use:
         larch("gtm-env", *NO_AGENT, folder)
         assert os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())

@@ -1,14 +1,18 @@
 """Finding, examining and stopping M processes by their $JOB, on this machine and on another."""
 
 import contextlib
+import os
+import shutil
 import signal
 import socket
 import subprocess
+import sys
 
 import pytest
 
 from cluster import LARCH, larch, wait_for
 from gtm import Directory
+from test_gtm_env import ANN, BOB, GROUP, needs_root
 from test_rights import limit
 
 WORKER = """\
@@ -267,3 +271,76 @@ def test_a_killed_job_of_reopen_is_soon_known_to_be_dead(cluster, make_directory
         cluster.agents[0].start()
     wait_for(lambda: asker.run(f'write $zgetjpi({jobs[0]},"ISPROCALIVE")') == "0")
     assert survivor.run("set ^A=1") == "" and asker.run(f'write $zgetjpi({jobs[1]},"ISPROCALIVE")') == "1"
+
+
+@needs_root
+def test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded(cluster, gtm, folder):
+    agent = cluster.agents[0].socket
+    for path in folder, cluster.folder, gtm.folder:
+        path.chmod(0o755)
+    os.chown(agent, 0, GROUP)
+    program = shutil.copy(LARCH, folder)
+    preload = shutil.copy(gtm.environment["LD_PRELOAD"], folder)
+    library = shutil.copy(gtm.environment["larch_gtm_library"], folder)
+    m = gtm.mumps(["setpriv", f"--reuid={ANN}", f"--regid={GROUP}", "--clear-groups",
+                   "env", f"LD_PRELOAD={preload}", f"larch_gtm_library={library}"])
+    job = m.run("write $job")
+
+    def stop_as(user):
+        return subprocess.run([program, "jobs", "--stop", job, "--agent", agent], user=user, group=GROUP,
+                              cwd="/", capture_output=True, text=True)
+
+    assert "only root and the job's own user" in stop_as(BOB).stderr
+    assert m.run("hang .5 write 1") == "1"
+    assert stop_as(ANN).returncode == 0
+    m.process.wait(60)
+    wait_for(lambda: all(f"stop job {job} for {user}" in cluster.admin("history", "--admin").stdout
+                         for user in (BOB, ANN)))
+
+
+LOCKER = """import fcntl, sys
+with open("jobs") as file:
+    for start in sys.argv[2:]:
+        fcntl.lockf(file, fcntl.LOCK_SH, int(sys.argv[1]), int(start))
+    print(flush=True)
+    sys.stdin.read()
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("user, length", [(0, 0), (BOB, 0), (BOB, 1)])
+def test_a_strangers_lock_on_the_file_of_jobs_is_no_job(gtm, far, user, length):
+    runaway, far_job = start_worker(far)
+    gtm.folder.chmod(0o755)
+    near = gtm.mumps()
+    near_job = near.run("write $job")
+    starts = [far_job, near_job] if length else ["0"]
+    with subprocess.Popen([sys.executable, "-c", LOCKER, str(length), *starts],
+                          user=user, group=user, extra_groups=[], cwd=gtm.folder, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as stranger:
+        assert stranger.stdout.readline() == b"\n"
+        m = gtm.mumps()
+        own = m.run("write $job")
+        assert near.run(f"write $&larch.pid({own})") == str(m.process.pid)
+        assert m.run(f"write $&larch.pid({near_job})") == str(near.process.pid)
+        assert m.run('write $$^%PEEKBYNAME("node_local.ref_cnt","DEFAULT")') == "2"
+        assert shell(gtm, f"kill -USR1 {far_job}").returncode == 0
+        await_interrupts(m, far_job, 1)
+        assert m.run(f"write $zsigproc({far_job},15)") == "0"
+        runaway.process.wait(60)
+        assert stranger.poll() is None
+
+
+def test_a_job_whose_session_has_ended_is_listed_and_can_be_stopped(cluster, gtm, far):
+    worker, job = start_worker(far)
+    for _ in range(2):
+        [session] = (each["id"] for each in cluster.listing("sessions") if each.get("job") == int(job))
+        cluster.admin("sessions", "end", session)
+        wait_for(lambda: any(each.get("job") == int(job) and each["id"] != session
+                             for each in cluster.listing("sessions")))
+    assert "expired" in cluster.client("jobs", job)
+    m = gtm.mumps()
+    assert m.run(f'lock +^PAT({job}):0 write $test,$zgetjpi({job},"isprocalive")') == "11"
+    assert m.run(f"write $zsigproc({job},15)") == "0"
+    worker.process.wait(60)
+    assert m.run(f'write $zgetjpi({job},"isprocalive")') == "0"

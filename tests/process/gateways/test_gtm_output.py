@@ -180,6 +180,18 @@ def test_the_write_that_follows_lost_output_fails(cluster: Cluster, gtm: Directo
     assert cluster.client("data", "^SENT") == "0"
 
 
+def test_so_does_a_commit_whose_own_output_is_lost(cluster: Cluster, gtm: Directory) -> None:
+    m = gtm.mumps()
+    with local_link(gtm, m) as link:
+        with outage(cluster):
+            m.start('tstart  use "s" write "order" use $principal lock +^L set ^SENT=1 tcommit')
+            await_wait_for_larch(m.process)
+            time.sleep(0.5)
+            link.shutdown(socket.SHUT_RD)
+        assert m.result().startswith("error ")
+    assert cluster.client("data", "^SENT") == "0"
+
+
 @pytest.mark.parametrize("use", ["write 1", "read x"])
 def test_but_none_does_once_the_device_has_told_the_program(cluster: Cluster, gtm: Directory,
                                                             use: str) -> None:

@@ -8,6 +8,7 @@
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"
+#include "gtm/library/jobs/expired_jobs.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/rewind/alarm.h"
@@ -141,6 +142,7 @@ SignalsPostponed::~SignalsPostponed() { errno = errno_; }
 bool is_postponed(int signal) { return engine().signals.contains(signal); }
 bool is_told_to_stop() { return false; }
 void take_job_signal(JobSignal /*signal*/) {}
+void on_session_state(SessionState /*state*/) {}
 
 bool has_postponed_other_than(std::initializer_list<int> signals) {
   return std::ranges::any_of(engine().signals,

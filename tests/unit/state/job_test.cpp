@@ -49,6 +49,17 @@ TEST_F(Jobs, ASignalGoesAtOnceToWhereTheJobLastPinged) {
   EXPECT_EQ(pushed.signals.at(0).counts, (wire::SignalCounts{.stops = 1}));
 }
 
+TEST_F(Jobs, OnlyRootAndItsOwnUserMaySignalOne) {
+  const Client job = start_job(kJob);
+  Client sender = driver.open();
+  const Result listed = driver.call(sender, ListJobs{kJob, kJob});
+  const std::string own = codec::decode<wire::JobInfo>((*listed.nodes.begin()).value).owner.user;
+  EXPECT_EQ(driver.status(sender, SignalJob{kJob, JobSignal::stop, {"nobody"}}), Status::denied);
+  EXPECT_TRUE(ping(job).signals.empty());
+  for (const std::string& user : {own, std::string("root")})
+    EXPECT_TRUE(driver.call(sender, SignalJob{kJob, JobSignal::stop, {user}}).flag);
+}
+
 TEST_F(Jobs, ASignalCountsOnceAndOutlastsARestart) {
   const Client job = start_job(kJob);
   const Client sender = driver.open();

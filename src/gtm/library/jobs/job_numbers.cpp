@@ -6,15 +6,12 @@
 #include <system_error>
 
 #include "base/random.h"
+#include "gtm/preload/job_file.h"
 
 namespace larch::gtm {
 namespace {
 
 constexpr Duration kQuietWait = 5s;
-
-struct flock byte_of(pid_t number, short kind) {
-  return {.l_type = kind, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
-}
 
 }  // namespace
 
@@ -33,12 +30,12 @@ pid_t JobNumbers::claim() {
   for (;;) {
     const auto number = static_cast<pid_t>(kFirstJob + random_number() % (kLastJob - kFirstJob + 1));
     // A neighbour whose lease has run out still answers to its number.
-    if (is_held_here(number)) continue;
+    if (holder(number) >= 0) continue;
     Result result = process_.await(
         process_.session().start(Lock{.names = {job_lock(number)}, .timeout = 0ms}), explain_wait);
     if (result.status == Status::lock_timeout) continue;
     or_throw(std::move(result));
-    const struct flock byte = byte_of(number, F_RDLCK);
+    const struct flock byte = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
     if (::fcntl(file_.get(), F_SETLK, &byte) != 0)
       throw std::system_error(errno, std::generic_category(), "can't lock the file of jobs");
     process_.keep_until_close(job_lock(number));
@@ -46,31 +43,17 @@ pid_t JobNumbers::claim() {
   }
 }
 
-std::optional<pid_t> JobNumbers::holder(pid_t number) const {
-  if (number == own_) return ::getpid();
-  struct flock byte = byte_of(number, F_WRLCK);
-  if (::fcntl(file_.get(), F_GETLK, &byte) != 0) return 0;
-  return byte.l_type == F_UNLCK ? std::nullopt : std::optional(byte.l_pid);
+pid_t JobNumbers::holder(pid_t number) const {
+  return number == own_ ? ::getpid() : holder_of_job(file_.get(), number, process_.settings().agent.c_str());
 }
 
 std::optional<pid_t> JobNumbers::process_id(pid_t number) const {
-  const std::optional<pid_t> id = holder(number);
-  return id > 0 ? id : std::nullopt;
+  const pid_t id = holder(number);
+  return id > 0 ? std::optional(id) : std::nullopt;
 }
 
-// The kernel names any one lock in a range, so each splits its range in two.
 int JobNumbers::count_here() const {
-  int count = 1;
-  for (std::vector<std::pair<off_t, off_t>> ranges{{kFirstJob, kLastJob + 1}}; !ranges.empty();) {
-    const auto [begin, end] = ranges.back();
-    ranges.pop_back();
-    struct flock bytes = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = begin, .l_len = end - begin};
-    if (begin >= end || ::fcntl(file_.get(), F_GETLK, &bytes) != 0 || bytes.l_type == F_UNLCK) continue;
-    if (bytes.l_len != 1) continue;  // It is no job's.
-    ++count;
-    ranges.insert(ranges.end(), {{begin, bytes.l_start}, {bytes.l_start + 1, end}});
-  }
-  return count;
+  return count_of_jobs(file_.get(), kFirstJob, kLastJob, process_.settings().agent.c_str());
 }
 
 // The lock is shared, so that two who ask don't take each other for the owner.

@@ -11,8 +11,8 @@
 namespace larch::gtm {
 
 // Values of $JOB that are unique among the cluster's live M processes. A process holds its number as a lock,
-// for as long as its session lasts. It also locks that byte of a file, which tells others on its machine its
-// process id. Call it with signals postponed.
+// for as long as its session lasts. It also locks that byte of the file of jobs. Call it with signals
+// postponed.
 class JobNumbers {
  public:
   explicit JobNumbers(Process& process);  // Throws std::system_error.
@@ -20,12 +20,11 @@ class JobNumbers {
   pid_t claim();  // Waits for the cluster. Throws Error if the session fails.
   // Of the live process with that number, if it shares this one's folder and can be seen from here.
   std::optional<pid_t> process_id(pid_t number) const;
-  bool is_held_here(pid_t number) const { return holder(number).has_value(); }  // Seen or not.
-  int count_here() const;                                                       // With this one.
+  int count_here() const;      // With this one.
   bool is_free(pid_t number);  // False if the cluster can't say.
 
  private:
-  std::optional<pid_t> holder(pid_t number) const;  // 0 if it is in another namespace.
+  pid_t holder(pid_t number) const;  // As holder_of_job().
 
   Process& process_;
   net::Descriptor file_;

@@ -14,6 +14,7 @@
 
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/regions.h"
+#include "gtm/library/jobs/expired_jobs.h"
 #include "gtm/library/jobs/job_numbers.h"
 #include "gtm/library/rewind/rewind.h"
 #include "tree/zwr.h"
@@ -87,6 +88,7 @@ void take_number() try {
   numbers = new JobNumbers(*process);
   const Birth birth{::getpid(), numbers->claim()};
   check_cluster();
+  list_after_expiry(process->client(), birth.number);
   process->interpreter().job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
   rename_output_files(birth);

@@ -46,6 +46,7 @@ bool Runs::holds(int descriptor, std::string_view bytes) {
 void Runs::await_screen(const Process::Condition& is_paused) {
   if (!is_paused()) return;
   const OutputMayBlock blocked;
+  on_input();  // As at any write that blocks.
   for (keep_guard_if_able(); is_guarding() && is_paused(); keep_guard_if_able()) doze(kNextLookAtScreen);
 }
 
