@@ -20,8 +20,13 @@ The engine has been told that the write succeeded, so its error can't be raised 
 |---|---|
 | Only the write that waited for the flush fails | `write order lock -^ORDER set ^SENT=1` still records it, as does a `HANG` or a `CLOSE` in between. |
 | The next write always fails | A server whose client has gone reads an end of file, and its cleanup then fails. |
-| **The next write fails, unless the device has told the program** | Chosen. It tells by a failed write, an ended read or a hang-up. |
+| It fails unless that very device has told the program | Built first. It [killed a server](bugs/gone-client-fails-next-order.md) at its next client, and [missed an end of file](bugs/end-of-pipe-fails-sign-off.md) on the other pipe. [A trap could swallow it](bugs/trapped-write-hides-lost-order.md). |
+| **It fails unless an error or any input came first, and a run holds nothing for a local socket** | Chosen |
+
+Only a local socket lets a reader stop and know that it has had everything, so only there must the error be exact. On a pipe or TCP, a reader that goes during the commit looks like one that left without reading. A file would record its order too.
+
+A bare `TSTART` can do better, since its output leaves before its commit. If the device has gone, it is rewound, and the engine meets the error at the `WRITE`.
 
 No checkpoint is taken while a loss is unheard. So no rewind can forget it, and each write is then an awaited call, which is tested in one place.
 
-A program that ignores its socket's errors can now get one from Larch. That needs a reader that goes within one commit: one that has gone already is found before anything is held.
+A program that ignores its TCP socket's errors can now get one from Larch. That needs a reset within one commit: a peer that has gone already is found before anything is held.

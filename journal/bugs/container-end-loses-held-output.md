@@ -10,4 +10,4 @@
 
 **Tests.** `test_what_was_held_for_the_principal_device_has_left_before_the_commit_does`. The simulator catches `transaction_passes_output`.
 
-**Cost.** Two more trips and a second try, for a bare `TSTART` that reads, prints and writes. If its turn runs out before its commit and an answer changes, it raises `TRESTNOT`.
+**Cost.** Two more trips, for a bare `TSTART` that reads, prints and writes. If its turn runs out before its commit and an answer changes, it raises `TRESTNOT`.

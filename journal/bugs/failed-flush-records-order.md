@@ -6,10 +6,10 @@
 
 **Cause.** The engine was told that held output had been written, and the flush dropped its error. Such a socket still has room, so the next order was held too.
 
-**Fix.** By [one rule](../writes-follow-output.md). A failed flush fails the program's next write, unless the device has told the program by then. An empty `send` finds a reader that has stopped, so nothing is held for it.
+**Fix.** By [one rule](../writes-follow-output.md). A run holds nothing for a local socket. Any other failed flush fails the program's next write, unless an error or an input has come first.
 
 **Tests.** `test_the_write_that_follows_lost_output_fails` and the two after it. The simulator's devices fail, and catch `forget_lost_output`.
 
-A second tester found the same in a bare `TSTART`, whose `TCOMMIT` now fails.
+A second tester found the same in a bare `TSTART`. That now looks at its device before the flush, and if it has gone, tries again with nothing held.
 
-**Cost.** Three more system calls for a run that holds output for a socket.
+**Cost.** A report to a local socket takes a trip for each line that follows a set. Three more system calls for a run that holds output for TCP.

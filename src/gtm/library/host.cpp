@@ -34,11 +34,11 @@ int socket_option(int socket, int name) {
   return value;
 }
 
-// Datagrams must not be joined. Only a send shows that a socket's peer has stopped reading.
+// Datagrams must not be joined. Only a send shows that a local socket's peer has stopped reading.
 bool takes_more(int descriptor, const struct stat& status) {
-  if (!S_ISSOCK(status.st_mode)) return is_link(descriptor, status);
-  return socket_option(descriptor, SO_TYPE) == SOCK_STREAM && has_room(descriptor, 0) &&
-         ::send(descriptor, "", 0, MSG_NOSIGNAL | MSG_DONTWAIT) == 0;
+  if (!is_link(descriptor, status) || !has_room(descriptor, 0, POLLRDHUP)) return false;
+  return !S_ISSOCK(status.st_mode) || (socket_option(descriptor, SO_TYPE) == SOCK_STREAM &&
+                                       ::send(descriptor, "", 0, MSG_NOSIGNAL | MSG_DONTWAIT) == 0);
 }
 
 }  // namespace
@@ -67,18 +67,20 @@ bool can_hold_output(int descriptor) {
   if (S_ISREG(status.st_mode))
     return descriptor <= STDERR_FILENO &&
            ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, PIPE_BUF) == 0;
-  return takes_more(descriptor, status) && has_room(descriptor, 0);
+  return takes_more(descriptor, status);
 }
 
 // Any more might have blocked the program's write, and then failed it. A device that has room takes PIPE_BUF.
 size_t room_in_link(int descriptor) {
   constexpr int kMostInLink = 64 << 10;
   struct stat status {};
-  if (::fstat(descriptor, &status) != 0 || !takes_more(descriptor, status) ||
-      !has_room(descriptor, 0, POLLRDHUP))
-    return 0;
-  // A third of such a socket's buffer is free, and some of that goes on headers.
-  if (S_ISSOCK(status.st_mode)) return std::min(socket_option(descriptor, SO_SNDBUF) / 4, kMostInLink);
+  if (::fstat(descriptor, &status) != 0 || !takes_more(descriptor, status)) return 0;
+  if (S_ISSOCK(status.st_mode)) {
+    // A local socket's write says whether the peer will get it, so that is no slow link.
+    if (socket_option(descriptor, SO_DOMAIN) == AF_UNIX) return 0;
+    // A third of its buffer is free, and some of that goes on headers.
+    return std::min(socket_option(descriptor, SO_SNDBUF) / 4, kMostInLink);
+  }
   int bytes = 0;
   const bool is_empty_pipe =
       S_ISFIFO(status.st_mode) && ::ioctl(descriptor, FIONREAD, &bytes) == 0 && bytes == 0;
@@ -110,12 +112,6 @@ bool write_fully(int descriptor, std::string_view bytes) {
     }
   }
   return bytes.empty();
-}
-
-FileId file_behind(int descriptor) {
-  struct stat status {};
-  ::fstat(descriptor, &status);
-  return {status.st_dev, status.st_ino};
 }
 
 }  // namespace larch::gtm

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <string_view>
-#include <utility>
 
 #include "base/time.h"
 
@@ -23,14 +21,13 @@ Duration time_to_alarm();     // Zero if none is set.
 void sleep_for(Duration span);
 
 bool can_hold_output(int descriptor);  // Whether a little that is written later will surely fit.
-// How much a write could now give it without a wait. None for a file, or if the reader has gone.
+// How much a write could now give it without a wait. None for a file or a local socket, or if the reader has
+// gone.
 size_t room_in_link(int descriptor);
 bool is_link(int descriptor);  // A terminal, a pipe or a socket.
 bool is_terminal(int descriptor);
 bool is_full(int descriptor);
 // False if the device fails, or blocks once the process has been told to stop.
 [[nodiscard]] bool write_fully(int descriptor, std::string_view bytes);
-using FileId = std::pair<uint64_t, uint64_t>;  // Its device and its inode.
-FileId file_behind(int descriptor);
 
 }  // namespace larch::gtm

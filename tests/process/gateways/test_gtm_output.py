@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -157,55 +158,99 @@ def local_link(gtm: Directory, m: Mumps) -> Iterator[socket.socket]:
             yield link
 
 
-def lose_order(cluster: Cluster, gtm: Directory, rest: str, end: int = socket.SHUT_RD) -> str:
-    """The receiver stops during the commit for which an order is held."""
-    m = gtm.mumps()
-    with local_link(gtm, m) as link:
-        with outage(cluster):
-            m.start(f'set ^A=1 use "s" write "order" use $principal {rest}')
-            await_wait_for_larch(m.process)
-            time.sleep(0.5)
-            link.shutdown(end)
-        said = m.result()
-        assert m.run("set ^LATER=1 write ^LATER") == "1"
+def reset(link: socket.socket) -> None:
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    link.close()
+
+
+def lose_order(cluster: Cluster, m: Mumps, code: str, link: socket.socket,
+               leave: Callable[[socket.socket], None] = reset) -> str:
+    """The receiver leaves while the program waits for the cluster."""
+    m.run("set ^A=0")
+    with outage(cluster):
+        m.start(code)
+        await_wait_for_larch(m.process)
+        time.sleep(0.5)
+        leave(link)
+    said = m.result()
+    assert m.run("trollback:$tlevel  set ^LATER=1 write ^LATER") == "1"
     return said
+
+
+def stop_reading(link: socket.socket) -> None:
+    link.shutdown(socket.SHUT_RD)
+
+
+ORDER = 'new $etrap set $etrap="use $principal do failed^driver",^A=1 use "s" write "order" use $principal '
 
 
 @pytest.mark.parametrize("change", [
     "set ^SENT=1", "if $increment(^SENT)", "merge ^SENT=^A", "set a=1 merge ^SENT=a", "lock +^L set ^SENT=1",
-    'hang .01 close "s" set ^SENT=1', 'do &larch.merge("^SENT","^A")',
-    'do try^driver("tstart () set ^SENT=1 tcommit") trollback:$tlevel'])
+    'hang .01 close "s" set ^SENT=1', 'do &larch.merge("^SENT","^A")', "tstart () set ^SENT=1 tcommit"])
 def test_the_write_that_follows_lost_output_fails(cluster: Cluster, gtm: Directory, change: str) -> None:
-    assert lose_order(cluster, gtm, change).startswith("error ")
+    m = gtm.mumps()
+    with connected(m) as link:
+        assert lose_order(cluster, m, ORDER + change, link).startswith("error ")
     assert cluster.client("data", "^SENT") == "0"
 
 
-def test_so_does_a_commit_whose_own_output_is_lost(cluster: Cluster, gtm: Directory) -> None:
+@pytest.mark.parametrize("use", ['use "s" write 1', 'use "s" read x', "read x:0"])
+def test_but_none_does_after_an_error_or_an_input(cluster: Cluster, gtm: Directory, use: str) -> None:
+    m = gtm.mumps()
+    with connected(m) as link:
+        code = f'{ORDER} hang .01 {use} use $principal set ^LOG="gone" write ^LOG'.replace("  ", " ")
+        assert lose_order(cluster, m, code, link) == "gone"
+
+
+@pytest.mark.parametrize("code", [
+    ORDER + "set ^SENT=1", ORDER.replace(",^A=1", " tstart ") + "lock +^L set ^SENT=1 tcommit"])
+@pytest.mark.parametrize("ioerror, said, sent",
+                         [("trap", "error %GTM-E-SOCKWRITE", "0"), ("notrap", "", "1")])
+def test_a_local_sockets_error_comes_at_its_write(cluster: Cluster, gtm: Directory, code: str, ioerror: str,
+                                                  said: str, sent: str) -> None:
     m = gtm.mumps()
     with local_link(gtm, m) as link:
-        with outage(cluster):
-            m.start('tstart  use "s" write "order" use $principal lock +^L set ^SENT=1 tcommit')
-            await_wait_for_larch(m.process)
-            time.sleep(0.5)
-            link.shutdown(socket.SHUT_RD)
-        assert m.result().startswith("error ")
-    assert cluster.client("data", "^SENT") == "0"
+        m.run(f'use "s":ioerror="{ioerror}" use $principal')
+        assert lose_order(cluster, m, code, link, stop_reading).split(",")[0].replace("YDB", "GTM") == said
+    assert cluster.client("data", "^SENT") == sent
 
 
-@pytest.mark.parametrize("use", ["write 1", "read x"])
-def test_but_none_does_once_the_device_has_told_the_program(cluster: Cluster, gtm: Directory,
-                                                            use: str) -> None:
-    rest = f'hang .01 use "s":ioerror="notrap" {use} use $principal set ^LOG="gone" write ^LOG'
-    assert lose_order(cluster, gtm, rest, socket.SHUT_RDWR) == "gone"
-
-
-def test_nothing_is_held_for_a_receiver_that_has_stopped_reading(cluster: Cluster, gtm: Directory) -> None:
+def test_a_transaction_holds_nothing_for_a_peer_that_has_closed(cluster: Cluster, gtm: Directory) -> None:
     m = gtm.mumps()
-    with local_link(gtm, m) as link:
-        link.shutdown(socket.SHUT_RD)
-        assert "SOCKWRITE" in m.run('new $etrap set $etrap="use $p do failed^driver" '
-                                    'set ^A=1 use "s" write "order" set ^SENT=1')
+    with connected(m):
+        pass
+    assert "SOCKWRITE" in m.run('new $etrap set $etrap="use $p do failed^driver",^A=0 use "s":ioerror="trap" '
+                                f'hang .1 tstart  {"write 1,! " * 99}set ^SENT=1 tcommit')
     assert cluster.client("data", "^SENT") == "0"
+
+
+def test_a_transaction_that_prints_is_awaited_only_once(make_directory: MakeDirectory) -> None:
+    gtm = with_runs(make_directory)
+    assert gtm.mumps().run('set ^A=1 hang .01 tstart  set ^A=^A+1 write "saved" tcommit') == "saved"
+    assert outcomes(gtm)["refused"] == 0
+
+
+def test_nor_does_it_show_a_conflict_on_a_node_that_its_last_try_never_read(
+        make_directory: MakeDirectory) -> None:
+    sites = [make_directory(agent=agent) for agent in (0, 1)]
+    for site in sites:
+        site.mumps().start("for  set x=$increment(^BED($random(20))) hang .002")
+    clerks = [site.mumps() for site in sites]
+    for clerk in clerks:
+        clerk.start('for i=1:1:60 tstart  set b=$get(^NEXT)#20,^NEXT=b+1,^BED(b)=$get(^BED(b))+1 write "." '
+                    "tcommit")
+    assert [clerk.process.communicate(timeout=300)[0] for clerk in clerks] == [b"." * 60 + b"\n"] * 2
+
+
+@pytest.mark.parametrize("rest", ["set ^DONE=1 tcommit", "tcommit", "trollback", "lock +^BUSY"])
+def test_a_transactions_unlock_follows_its_output(gtm: Directory, rest: str) -> None:
+    m, other = gtm.mumps(), gtm.mumps()
+    other.run("lock +^BUSY")
+    m.start('tstart  set $ztimeout=9999 lock +^PRINTER write "first",! set t=$zut+8E5 '
+            f'xecute "for  quit:$zut>t" lock -^PRINTER set t=$zut+5E5 xecute "for  quit:$zut>t" {rest}')
+    wait_for(lambda: other.run("lock +^PRINTER:0 write $test lock:$test -^PRINTER") == "0" or m.finished(0))
+    other.run("lock +^PRINTER")
+    assert m.finished(within=0)
 
 
 def test_a_flush_joins_only_what_a_pipe_keeps_whole(gtm: Directory) -> None:

@@ -204,7 +204,6 @@ size_t room_in_link(int /*descriptor*/) { return 32; }  // So that runs fill it.
 bool is_terminal(int /*descriptor*/) { return false; }
 bool is_full(int /*descriptor*/) { return false; }
 bool write_fully(int /*descriptor*/, std::string_view bytes) { return engine().show(bytes); }
-FileId file_behind(int descriptor) { return {0, descriptor}; }
 
 OutputMayBlock::OutputMayBlock() { std::abort(); }
 OutputMayBlock::~OutputMayBlock() { std::abort(); }

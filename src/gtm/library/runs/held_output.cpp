@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/host.h"
 #include "gtm/library/runs/courier.h"
 
 namespace larch::gtm {
@@ -70,6 +71,10 @@ bool HeldOutput::is_stuck(bool holds_flush) {
   return is_for_opened_device() ? would_block() : holds_flush && !had_room_;
 }
 
+bool HeldOutput::would_fail() const {
+  return !bytes_.empty() && !can_hold_output(descriptor_) && !is_full(descriptor_);
+}
+
 bool HeldOutput::take_late(int descriptor, std::string_view bytes) {
   if (late_until_ == Instant{} || descriptor > STDERR_FILENO) return false;
   return BootClock::now() < std::exchange(late_until_, {}) &&
@@ -87,7 +92,7 @@ Instant HeldOutput::due() const {
 }
 
 void HeldOutput::flush() {
-  if (!deliver() && !planted(Bug::forget_lost_output)) lost_to_ = file_behind(descriptor_);
+  if (!deliver() && !planted(Bug::forget_lost_output)) has_unheard_loss_ = true;
   discard();
 }
 
@@ -105,10 +110,6 @@ bool HeldOutput::deliver() {
       return false;
   }
   return true;
-}
-
-void HeldOutput::on_device_ended(int descriptor) {
-  if (lost_to_ && lost_to_ == file_behind(descriptor)) lost_to_.reset();
 }
 
 }  // namespace larch::gtm

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <atomic>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/time.h"
-#include "gtm/library/host.h"
 
 namespace larch::gtm {
 
@@ -14,7 +13,7 @@ namespace larch::gtm {
 // has been written.
 //
 // Invariant: no write is sent to the cluster while output that came before it is held, or has been lost
-// without the program's hearing of that. Only the process's own scratch nodes may pass what a run holds.
+// with no error or input since. Only the process's own scratch nodes may pass what a run holds.
 class HeldOutput {
  public:
   bool empty() const { return bytes_.empty(); }
@@ -33,6 +32,7 @@ class HeldOutput {
   // Whether the process would be blocked in a write by now, had nothing been held, or else will be at its
   // commit.
   bool is_stuck(bool holds_flush);
+  bool would_fail() const;  // Its device has gone since it was taken.
   // For the engine's own flush, if the hold has made it meet a pause. False if it is to be written as usual.
   bool take_late(int descriptor, std::string_view bytes);
 
@@ -41,10 +41,9 @@ class HeldOutput {
 
   // Whether a flush has failed, and the program has yet to hear of it. A rewind would make it forget, so no
   // checkpoint may be taken meanwhile.
-  bool has_unheard_loss() const { return lost_to_.has_value(); }
-  bool take_unheard_loss() { return std::exchange(lost_to_, std::nullopt).has_value(); }
-  // The program has found that device broken by itself, so what it writes next records no success.
-  void on_device_ended(int descriptor);
+  bool has_unheard_loss() const { return has_unheard_loss_; }
+  // After an error or its next input, what it writes no longer takes that output for granted.
+  void on_heard() { has_unheard_loss_ = false; }
 
  private:
   bool is_for_opened_device() const;  // And not for the principal one.
@@ -61,7 +60,7 @@ class HeldOutput {
   Instant last_wait_;
   bool had_room_ = false;  // At some time since the hold began.
   Instant late_until_;
-  std::optional<FileId> lost_to_;
+  std::atomic<bool> has_unheard_loss_ = false;  // A handler may clear it.
 };
 
 }  // namespace larch::gtm

@@ -64,6 +64,10 @@ void Runs::intercept_commands(const std::function<bool()>& holds_locks) {
       rewind::shed_memory();
     });
   }
+  // These follow their barriers, which let the output out.
+  for (const Operation operation :
+       {Operation::read, Operation::read_length, Operation::read_character, Operation::control})
+    interpreter.before(operation, [this](Call&) { output_.on_heard(); });
   // The edge of a lock's exchange.
   process_.engine().before("recv", [this](Call&) {
     const SignalsPostponed postponed;
@@ -74,38 +78,26 @@ void Runs::intercept_commands(const std::function<bool()>& holds_locks) {
 void Runs::intercept_output() {
   if (!rewind::is_prepared()) return;
   static Runs* const runs = this;
-  // A device says that it has ended by an error, by the end of its input, or by hanging up.
-  static constexpr auto kHeard = [](int descriptor, ssize_t outcome, bool is_input) {
-    if (outcome < 0 ? errno != EINTR && errno != EAGAIN : outcome == 0 && is_input) {
-      const SignalsPostponed postponed;
-      runs->output_.on_device_ended(descriptor);
-    }
-    return outcome;
+  static constexpr auto kHeard = [](ssize_t written) {
+    if (written < 0 && errno != EINTR && errno != EAGAIN) runs->output_.on_heard();
+    return written;
   };
   after_each_handler([](int signal) {
-    if (signal == SIGHUP) kHeard(STDIN_FILENO, 0, true);
+    if (signal == SIGHUP) runs->output_.on_heard();
   });
   const Engine& engine = process_.engine();
   static decltype(&::write) const next_write = engine.redirect(
       "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
         return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
                    ? static_cast<ssize_t>(size)
-                   : kHeard(descriptor, next_write(descriptor, bytes, size), false);
+                   : kHeard(next_write(descriptor, bytes, size));
       });
   static decltype(&::send) const next_send = engine.redirect(
       "send", +[](int descriptor, const void* bytes, size_t size, int flags) -> ssize_t {
         return (flags & ~MSG_NOSIGNAL) == 0 &&
                        runs->holds(descriptor, {static_cast<const char*>(bytes), size})
                    ? static_cast<ssize_t>(size)
-                   : kHeard(descriptor, next_send(descriptor, bytes, size, flags), false);
-      });
-  static decltype(&::read) const next_read = engine.redirect(
-      "read", +[](int descriptor, void* bytes, size_t size) {
-        return kHeard(descriptor, next_read(descriptor, bytes, size), size > 0);
-      });
-  static decltype(&::recv) const next_receive = engine.redirect(
-      "recv", +[](int descriptor, void* bytes, size_t size, int flags) {
-        return kHeard(descriptor, next_receive(descriptor, bytes, size, flags), size > 0);
+                   : kHeard(next_send(descriptor, bytes, size, flags));
       });
 }
 

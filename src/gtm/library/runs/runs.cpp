@@ -124,7 +124,6 @@ void Runs::begin(Mode mode) {
   LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
-  has_lost_guarded_ = false;
   interrupted_ = kNever;
   tally_.begin_try();
   ledger_.before_checkpoint();

@@ -84,9 +84,9 @@ class Runs final : rewind::Owner, Speculation {
   bool is_guarding() const { return mode_ == Mode::guarding; }
   // Whether it holds output, which the commit may record as sent. So the guard must end first.
   bool owes_output() const { return !output_.empty() && !planted(Bug::transaction_passes_output); }
+  bool would_lose_output() const { return output_.would_fail(); }
   bool has_met_write() const { return has_met_write_; }  // Whether that is why the last try was lost.
-  bool is_first_guarded_try() const { return !has_lost_guarded_; }
-  void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
+  void lose_guarded(const Key& culprit);                 // Undo the transaction, and then throw Leave.
 
  private:
   enum class Mode : uint8_t { idle, trying, guarding };
@@ -215,7 +215,6 @@ class Runs final : rewind::Owner, Speculation {
   bool holds_output_ = false;
   // It has really taken a lock since its last input, which a run would have taken and freed in one instant.
   std::atomic<bool> has_brief_lock_ = false;
-  bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
   bool follows_run_ = false;        // No call has been awaited since.
   Instant interrupted_ = kNever;    // First since the checkpoint.

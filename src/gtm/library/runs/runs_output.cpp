@@ -27,7 +27,8 @@ void Runs::let_output_out() {
 }
 
 std::optional<Result> Runs::refusal_of_write() {
-  if (!output_.take_unheard_loss()) return std::nullopt;
+  if (!output_.has_unheard_loss()) return std::nullopt;
+  output_.on_heard();
   return Result::failure(Status::invalid, "the output that came before this could not be written");
 }
 

@@ -133,7 +133,6 @@ void Runs::end_guard() {
 }
 
 void Runs::lose_guarded(const Key& culprit) {
-  has_lost_guarded_ = true;
   has_met_write_ = !culprit.empty();
   lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
 }

@@ -152,16 +152,35 @@ bool Transactions::commit(uintptr_t depth) {
     on_conflict({});
     return false;
   }
-  if (runs_.owes_output() && shared_.has_writes()) {
-    // No conflict can be hidden once that has left, so it goes back for a turn first.
-    if (runs_.is_first_guarded_try() && !shared_.reads().empty()) on_conflict({});
-    if (!succeeds(Step::check)) return false;
-    runs_.end_guard();
-  }
+  if (runs_.owes_output() && !let_output_out()) return false;
   if (!succeeds(Step::commit)) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
   return true;
+}
+
+// No conflict can be hidden once it has left. So the reads are checked first, in a turn that lasts to the
+// commit. False if the engine must restart.
+bool Transactions::let_output_out() {
+  if (shared_.has_writes() && !shared_.reads().empty()) {
+    client::ReadSet reads = shared_.reads();
+    take_turn_for(reads);
+  }
+  if (shared_.has_writes() && !succeeds(Step::check)) return false;
+  // The next try holds nothing for that device, so the engine meets its error at the WRITE.
+  if (runs_.would_lose_output()) on_conflict({});
+  if (shared_.has_writes()) runs_.end_guard();
+  return true;
+}
+
+// For all that this try has read and written. The copy of its reads is left ready for another try.
+void Transactions::take_turn_for(client::ReadSet& reads) {
+  Claim claim = reads.next_try(shared_.writes().updates(), kLongestClaim);
+  claim.questions.clear();
+  claim.locks.clear();
+  claim.takes_uncommitted = false;
+  has_turn_ = true;
+  reads.on_claimed(or_throw(process_.read(claim)));
 }
 
 // What a try remembers serves only until the program's next input: the answers that came with its turn, and
@@ -288,11 +307,7 @@ bool Transactions::succeeds(Step step) {
 bool Transactions::renew_reads() {
   if (!log_ || !log_->is_whole()) return false;
   client::ReadSet reads = shared_.reads();
-  Claim claim = reads.next_try(shared_.writes().updates(), kLongestClaim);
-  claim.questions.clear();
-  claim.locks.clear();
-  has_turn_ = true;
-  reads.on_claimed(or_throw(process_.read(claim)));
+  take_turn_for(reads);
   const bool agree = log_->all_agree([&](const Read& read) {
     Result answer = or_throw(process_.read(read));
     reads.add(read, answer);
@@ -314,6 +329,7 @@ void Transactions::roll_back_by_command(long level, uintptr_t depth) {
 }
 
 void Transactions::roll_back(size_t level) {
+  if (level == 0) runs_.end_guard();  // As in end().
   undo(level);
   levels_.resize(level);
   if (level == 0) pause_time_limit();
@@ -351,9 +367,9 @@ void Transactions::end() {
   lost_.end_transaction();
   has_reached_commit_ = false;
   log_.reset();
+  runs_.end_guard();  // Its output leaves before its locks go.
   end_try();
   leave_turn();
-  runs_.end_guard();
 }
 
 void Transactions::before_exit() {
@@ -453,7 +469,9 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!is_open()) return runs_.lock_waits().wait(names, wait).value_or(Result{Status::lock_timeout});
   const Instant asked = BootClock::now();
   if (is_timed && lost_.has_waited_for(names)) end_timeout();
-  Result result = unseen_locks_.lock(names, wait);
+  Result result = unseen_locks_.lock(names, wait, [this] {
+    if (runs_.owes_output()) runs_.end_guard();
+  });
   shared_.reads().forget_brought();  // Those answers may be from the middle of the last holder's work.
   if (is_timed && !result.ok() && wait.has_timed_out()) lost_.on_lock_timeout(names);
   if (const Duration waited = BootClock::now() - asked; waited >= kLongWait) {

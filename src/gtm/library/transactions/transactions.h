@@ -65,7 +65,7 @@ class Transactions final : rewind::State {
   Result lock(const std::vector<Key>& names, const LockWait& wait);
   // The program has let go of these. Returns those that the cluster is to free now.
   std::vector<Key> on_unlock(std::vector<Key> names) {
-    return has_updates() && !planted(Bug::unlock_before_commit)
+    return (has_updates() || runs_.owes_output()) && !planted(Bug::unlock_before_commit)
                ? unseen_locks_.keep_until_commit(std::move(names))
                : names;
   }
@@ -96,6 +96,8 @@ class Transactions final : rewind::State {
   void allow_restart();
   void before_answer();
   void take_turn();
+  void take_turn_for(client::ReadSet& reads);
+  bool let_output_out();
   void grow_turn(const Span& next);
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.

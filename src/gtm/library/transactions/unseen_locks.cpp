@@ -18,7 +18,8 @@ constexpr size_t kMostAtCommit = kMostKept + kMaxLockNames;
 
 }  // namespace
 
-Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
+Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait,
+                         const std::function<void()>& before_giving_back) {
   if (held_.empty()) return process_.lock({names}, wait);
   // A program may also wait by asking again and again.
   const Instant began = std::min(first_refusal_, BootClock::now());
@@ -31,6 +32,7 @@ Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (result.status != Status::lock_timeout && result.status != Status::deadlock) return result;
   first_refusal_ = began;
   if (result.status != Status::deadlock && BootClock::now() < end) return result;
+  before_giving_back();
   give_back();
   return process_.lock({names}, wait);
 }

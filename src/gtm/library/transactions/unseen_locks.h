@@ -7,15 +7,16 @@
 
 namespace larch::gtm {
 
-// Names that a transaction holds, though its program has unlocked them after a write. The next holder must
-// see that write, so they last to the commit. They are given back only if the program may be waiting for
-// somebody who needs one. Invariant: a commit applies only while its session holds them all.
+// Names that a transaction holds, though its program has unlocked them after a write or held output. The next
+// holder must see that, so they last to the commit. They are given back only if the program may be waiting
+// for somebody who needs one. Invariant: a commit applies only while its session holds them all.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
 
   // For the program's own command, as Process::lock.
-  Result lock(const std::vector<Key>& names, const LockWait& wait);
+  Result lock(const std::vector<Key>& names, const LockWait& wait,
+              const std::function<void()>& before_giving_back);
   // Takes over the program's last holds. Returns those that it has no need of, or no room for.
   std::vector<Key> keep_until_commit(std::vector<Key> names);
 
