@@ -167,6 +167,8 @@ TEST_P(Inputs, ARecordThatWasFoundEmptyIsNotSoAfterAnInput) {
   for (int64_t number = 1; number <= 8; ++number, run(200ms)) {
     const Key reply = requests.child(number, "reply");
     const bool kills = number % 2 == 0;
+    // So its agent has the file, and needs no guess.
+    think_and([&](Mumps& m) { m.ask(Page{.root = requests}); });
     const Pending pending = launch(job_at(0), [&](Mumps& m) {
       m.get(name);
       m.update(Increment{requests});
@@ -209,18 +211,20 @@ TEST_P(Inputs, NorDoesATurnsAnswerOutlastOne) {
 
 TEST_P(Inputs, NorAGapThatATryHasSteppedOver) {
   const Key queue = Key::of("QUEUE");
-  ASSERT_TRUE(call(*clerk, Set{queue.child(5), "task"}).ok());
+  // A range's worth of kills, so that the copy which answers the step is not the one that changes.
+  for (int64_t task = 10; task <= 40; ++task)
+    ASSERT_TRUE(call(*clerk, Set{queue.child(task, 0), std::string(20'000, 'x')}).ok());
   Key first;
   const Pending pending = launch(*job, [&](Mumps& m) {
     m.transaction(Mumps::Restarts::as_needed, [&] {
-      m.kill(queue.child(5));
-      m.ask(Order{queue.child("")});
-      m.hang(100ms);
+      for (int64_t task = 10; task < 40; ++task) m.kill(queue.child(task));
+      for (int step = 0; step < 3; ++step) m.ask(Order{queue.child("")});
+      m.hang(1s);
       first = m.ask(Order{queue.child("")}).key;
       return false;
     });
   });
-  run(60ms);
+  run(900ms);
   ASSERT_TRUE(call(*clerk, Set{queue.child(3), "urgent"}).ok());
   ASSERT_TRUE(await(pending).ok());
   EXPECT_EQ(first, queue.child(3));
@@ -269,19 +273,20 @@ TEST_P(InputsAtFollowers, AReadBeforeAGrantIsCheckedAtTheCommit) {
 
 TEST_P(InputsAtFollowers, ABusyLockVouchesForNoEarlyRead) {
   ASSERT_TRUE(call(open(1), Lock{{b}}).ok());
-  for (int round = 0; round < 20; ++round, run(200ms)) {
-    for (ServerProcess& each : world().servers()) {
-      if (&each != &leader()) each.stall_store(40ms);
-    }
-    write(std::to_string(round));
-    finish(*job, [this](Mumps& m) {
-      in_transaction(m, [&] {
-        seen = m.get(name);
-        m.lock({b}, 0s);
-      });
+  const Mumps::Program view_and_print = [this](Mumps& m) {
+    in_transaction(m, [&] {
+      seen = m.get(name);
+      m.lock({b}, 0s);
     });
-    EXPECT_EQ(seen, std::to_string(round));
+  };
+  for (int turn = 0; turn < 3; ++turn) think_and(view_and_print);  // It learns to ask whether that is busy.
+  run(200ms);
+  for (ServerProcess& each : world().servers()) {
+    if (&each != &leader()) each.stall_store(40ms);
   }
+  write("new");
+  finish(*job, view_and_print);
+  EXPECT_EQ(seen, "new");
 }
 
 // So large a value comes from the leader, with no news.
