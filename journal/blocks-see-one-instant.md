@@ -15,6 +15,18 @@ M's tries are checked at each read. Those of Python, C and C++ were checked only
 
 `BlockInstant` uses M's `OneInstant`, which moved to the client. It asks nothing if the answer is the try's first, is from a copy that the process had before the try, or follows only copies that still hold. Otherwise it asks the leader whether anybody has written there since the try's instant. Only if that is doubtful does it check all the reads, through the log.
 
+## What it costs
+
+Three runs of 4 s each, alternating with 0.10.0, on a machine at a load of over 100, so only the shape counts. In commits a second:
+
+| Python's `transact` | 0.10.0 | Now |
+|---|---|---|
+| One clerk reads four nodes and sets one | 165, 278, 220 | 173, 174, 306 |
+| Eight draw from one counter | 149, 193, 258 | 119, 167, 298 |
+| Eight draw from two | 158, 156, 336 | 119, 174, 209 |
+
+A contended commit took 1.99 tries, up from 1.9. A turn now waits for the last one's commit, since its answers must be of a state that existed.
+
 ## What I guessed wrong
 
 I took the answers in one message to be of one instant. They aren't: the server reads each from the moving store, and gives them one date only as a lower bound.

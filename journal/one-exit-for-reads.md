@@ -19,6 +19,8 @@ The order matters: the floor is renewed and found reached before the copies are 
 
 With the exit guarded, marking a read as early is only a choice of how to wait: for news, or for a commit. So the memo's guard, the count of repeats and the shortcut for a lone read are gone, and `EarlyReads` holds what is left.
 
+The simulator now knows both, and its programs read before locks, try busy ones and look at empty records. With the floor left out of the exit, 3 of its first 400 seeds fail.
+
 ## What it costs
 
 The hospital's thirty actions wait no more often than before. A transaction that only reads takes a trip if a grant or an input follows its last read.

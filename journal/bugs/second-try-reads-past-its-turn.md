@@ -6,7 +6,9 @@
 
 **Cause.** The answers that came with its turn served for 1.5 s, and only a list of commands ended them. The gaps that a try had stepped over served for good.
 
-**Fix.** Both serve until the next input, as `Floor` counts them, and the turn's answers for at most 400 ms. A process whose inputs the library can't see uses them only for the call that took the turn. After an input, gaps are checked as new answers are.
+**Fix.** Both serve until the next input, as `Floor` counts them, and for at most 400 ms. A process whose inputs the library can't see uses a turn's answers only for the call that took it. Gaps are then checked as new answers are.
+
+**Left.** Such a process may trust a gap for those 400 ms though it has read the clock. Only a rollback or output shows that. A check at every step would cost a purge a trip for each node.
 
 **Tests.** `NorDoesATurnsAnswerOutlastOne`, `NorAGapThatATryHasSteppedOver`, and the planted bug `remember_past_input`.
 

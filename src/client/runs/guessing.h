@@ -22,7 +22,6 @@ class Guessing {
   std::optional<Result> answer_outside_run(const Read& read);
   // After each call of the transaction, which can't be changed inside one.
   void hide_empty_subtrees();
-  bool has_found_empty() const { return !assumed_empty_.empty(); }  // It never looks there again.
   const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
 
   Duration take_time_waited() { return std::exchange(waited_, {}); }

@@ -312,6 +312,16 @@ def test_a_child_gets_a_name_that_its_parent_has_unlocked_as_on_a_file(either):
     assert (either.folder / "got").read_text().strip() == "1"
 
 
+@pytest.mark.parametrize("before", ["", "hang .01"])
+def test_a_try_that_polls_past_its_own_kill_sees_a_new_entry(pair, before):
+    m, other = pair
+    other.run("set ^Q(5)=1")
+    m.start(f'''tstart () {before} kill ^Q(5) xecute "for  set first=$order(^Q("""")) quit:first" '''
+            "tcommit  write first")
+    other.run("hang 1 set ^Q(3)=1")
+    assert m.result() == "3"
+
+
 def test_a_merge_in_a_transaction_does_not_read_its_sources_neighbour(pair):
     m, other = pair
     m.run("set (^A(1,1),^A(1,2),^A(2,1))=1")

@@ -105,6 +105,7 @@ void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
     spend_time_limit(place);
     runs_.note_time_limit();
     began_ = BootClock::now();
+    remembers_until_ = began_ + wire::kLongestTrustInNews;
     lock_waits_ = {};
   }
   levels_.push_back(locks_.holds);
@@ -183,16 +184,18 @@ void Transactions::take_turn_for(client::ReadSet& reads) {
   reads.on_claimed(or_throw(process_.read(claim)));
 }
 
-// What a try remembers serves only until the program's next input: the answers that came with its turn, and
-// the gaps that it has stepped over.
+// What a try remembers serves only until the program's next input, and no longer than news is trusted: the
+// answers that came with its turn, and the gaps that it has stepped over.
 void Transactions::before_answer() {
   if (claim_) return take_turn();
-  client::ReadSet& reads = shared_.reads();
   const uint64_t inputs = process_.inputs();
   const bool had_input = std::exchange(inputs_, inputs) != inputs && !planted(Bug::remember_past_input);
-  if (const Span& gaps = shared_.writes().around_seen_empty(); had_input && !gaps.empty())
-    instant_.doubt(gaps);
-  if (reads.has_brought() && (had_input || BootClock::now() >= trusts_turn_until_)) reads.forget_brought();
+  const Span& gaps = shared_.writes().around_seen_empty();
+  if (gaps.empty() && !shared_.reads().has_brought()) return;
+  if (!had_input && BootClock::now() < remembers_until_) return;
+  remembers_until_ = BootClock::now() + wire::kLongestTrustInNews;
+  shared_.reads().forget_brought();
+  if (!gaps.empty()) instant_.doubt(gaps);
 }
 
 // Not at the restart itself, which may be in the engine's error handler.
@@ -203,7 +206,7 @@ void Transactions::take_turn() {
   inputs_ = process_.inputs();
   const Result turn = or_throw(process_.read(*claim));
   // Where inputs can't be seen, there may be one after any call.
-  trusts_turn_until_ = BootClock::now() + (process_.sees_inputs() ? wire::kLongestTrustInNews : 0s);
+  remembers_until_ = BootClock::now() + (process_.sees_inputs() ? wire::kLongestTrustInNews : 0s);
   shared_.on_claimed(turn);
   instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();

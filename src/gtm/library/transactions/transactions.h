@@ -122,10 +122,10 @@ class Transactions final : rewind::State {
   Instant began_;                   // The present try.
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
-  Instant trusts_turn_until_;  // The answers that came with it.
-  uint64_t inputs_ = 0;        // The process's, at the last call.
-  Duration lock_waits_{};      // Of that, those that no turn could outlast.
-  Duration last_work_{};       // The last try's time, less those.
+  Instant remembers_until_;  // See before_answer().
+  uint64_t inputs_ = 0;      // The process's, at the last call.
+  Duration lock_waits_{};    // Of that, those that no turn could outlast.
+  Duration last_work_{};     // The last try's time, less those.
   client::OneInstant instant_;
   Checks checks_{process_};
   Handlers handlers_{process_.interpreter()};
