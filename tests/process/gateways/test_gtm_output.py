@@ -16,6 +16,7 @@ from agent_faults import outage
 from cluster import Cluster, wait_for
 from gtm import Directory, Mumps
 from gtm_runs import drill, outcomes, with_runs
+from known_issues import known_issue, promised
 from test_gtm_terminals import FORCEDHALT, Clerk, await_wait_for_larch, is_writing
 
 MakeDirectory = Callable[..., Directory]
@@ -104,6 +105,21 @@ def test_a_process_that_dies_in_a_commit_has_recorded_nothing_that_it_never_sent
     m.process.kill()
     assert m.process.stdout.read() == b""
     assert cluster.client("data", "^SENT", agent=1) == "0"
+
+
+@known_issue("A killed process's own ^TMP and ^UTILITY can be ahead of its output")
+def test_nor_has_it_set_scratch_nodes_after_that(cluster: Cluster, gtm: Directory) -> None:
+    m = gtm.mumps()
+    job = m.run("set ^A=0 write $job")
+    with outage(cluster):
+        m.start('set ^TMP($job,0)=1 write "order",! set ^TMP($job,1)="sent"')
+        await_wait_for_larch(m.process)
+        time.sleep(1)
+        m.process.send_signal(signal.SIGSTOP)  # So that the commit applies, and it never hears.
+        os.waitpid(m.process.pid, os.WUNTRACED)
+    wait_for(lambda: cluster.client("data", f"^TMP({job},0)", agent=1) == "1")
+    m.process.kill()
+    promised(b"order" in m.process.stdout.read() or cluster.client("data", f"^TMP({job},1)", agent=1) == "0")
 
 
 def test_output_is_not_held_while_the_program_polls(gtm: Directory) -> None:

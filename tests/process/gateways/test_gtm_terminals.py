@@ -1,5 +1,6 @@
 """At a terminal that is paused, hung up or interrupted, or at a stop, a program does as on a local file."""
 
+import contextlib
 import os
 import select
 import signal
@@ -12,6 +13,7 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
+from known_issues import known_issue, promised
 from test_gtm_events import take_terminal
 from test_gtm_library import await_waiter
 
@@ -337,6 +339,39 @@ def test_a_stop_in_a_slow_commit_keeps_what_was_written_to_a_terminal(cluster, g
         assert m.process.wait(60) == FORCEDHALT
         assert other.run('lock +^ORDER write $get(^ORDER,"due")') == "due" or (
             select.select([paper], [], [], 5)[0] and b"label" in paper.read(99))
+
+
+def mark_in_outage(cluster, other, process, begin, end):
+    """Ends the process while it waits to mark an order, and says whether the mark then applied."""
+    with outage(cluster):
+        begin()
+        await_wait_for_larch(process)
+        time.sleep(1)
+        process.send_signal(end)
+        process.wait(60)
+    return other.run("lock +^ORDER write $data(^ORDER)") == "1"
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_nor_does_an_end_in_an_outage_lose_it(cluster, gtm, other, end):
+    printer, line = os.openpty()
+    with open(printer, "rb", buffering=0) as paper, open(line, "wb"):
+        gtm.environment["TERM"] = "dumb"
+        m = gtm.mumps()
+        m.run(f'set ^A=0,printer="{os.ttyname(line)}" open printer')
+        code = 'lock +^ORDER use printer write "label",! set ^ORDER="sent" lock  for  set idle=1'
+        assert not mark_in_outage(cluster, other, m.process, lambda: m.start(code), end) or (
+            select.select([paper], [], [], 5)[0] and b"label" in paper.read(99))
+
+
+@known_issue("A process that ends in a slow commit can lose its last output to its own terminal")
+def test_nor_what_was_written_to_the_principal_one(cluster, gtm, other):
+    clerk = Clerk(gtm, "label", "", ['lock +^ORDER write "label",! set ^ORDER="sent" lock  for  set idle=1'])
+    with clerk.keyboard:
+        is_marked = mark_in_outage(cluster, other, clerk.process, lambda: clerk.type("\r"), signal.SIGKILL)
+        with contextlib.suppress(OSError):  # It has hung up.
+            clerk.expect("label")
+    promised(not is_marked or "label" in clerk.screen)
 
 
 @pytest.mark.parametrize("stray", [signal.SIGUSR1, signal.SIGSTOP])

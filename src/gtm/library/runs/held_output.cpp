@@ -3,12 +3,14 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 #include <utility>
 
 #include "base/check.h"
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/host.h"
+#include "gtm/library/rewind/alarm.h"
 #include "gtm/library/runs/courier.h"
 
 namespace larch::gtm {
@@ -18,6 +20,7 @@ namespace {
 constexpr Duration kLongestHold = 60s;
 constexpr Duration kLongestWithoutWait = 2s;
 constexpr Duration kLatestFlush = 1s;
+constexpr Duration kLatestTimedFlush = 500ms;  // The engine's comes 300 ms after a write.
 
 }  // namespace
 
@@ -79,6 +82,18 @@ bool HeldOutput::take_late(int descriptor, std::string_view bytes) {
   if (late_until_ == Instant{} || descriptor > STDERR_FILENO) return false;
   return BootClock::now() < std::exchange(late_until_, {}) &&
          courier::carry(descriptor, bytes).size() < bytes.size();
+}
+
+void HeldOutput::on_line_used(int descriptor) {
+  if (descriptor > STDERR_FILENO) lines_.insert(descriptor);
+}
+
+bool HeldOutput::may_be_in_engine() {
+  if (lines_.empty()) return false;
+  std::erase_if(lines_, [](int line) { return !is_terminal(line); });
+  const Duration left = time_to_alarm();
+  return !lines_.empty() && (is_postponed(SIGALRM) || (left > 0s && left < kLatestTimedFlush) ||
+                             rewind::deferred_alarm() < BootClock::now() + kLatestTimedFlush);
 }
 
 void HeldOutput::discard() {

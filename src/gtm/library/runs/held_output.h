@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,6 +37,12 @@ class HeldOutput {
   // For the engine's own flush, if the hold has made it meet a pause. False if it is to be written as usual.
   bool take_late(int descriptor, std::string_view bytes);
 
+  // The engine keeps a terminal's output in a buffer of its own, until a timer rings. A run would hold that
+  // up, or undo it. This is whether some may be there for a line that the program has opened, such as a
+  // printer's.
+  bool may_be_in_engine();
+  void on_line_used(int descriptor);
+
   void discard();
   void flush();  // A transaction's doesn't wait for a paused screen.
 
@@ -50,6 +57,7 @@ class HeldOutput {
   bool would_block() const;           // If it were let out now.
   bool deliver();
 
+  std::set<int> lines_;
   int descriptor_ = -1;
   std::string bytes_;
   // Where each piece of those begins. A device keeps a write of up to PIPE_BUF apart from other processes'

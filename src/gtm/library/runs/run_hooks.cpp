@@ -86,6 +86,10 @@ void Runs::intercept_output() {
     if (signal == SIGHUP) runs->output_.on_heard();
   });
   const Engine& engine = process_.engine();
+  engine.before("tcgetattr", [](Call& call) {
+    const SignalsPostponed postponed;
+    runs->output_.on_line_used(call.argument<int>(0));
+  });
   static decltype(&::write) const next_write = engine.redirect(
       "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
         return runs->holds(descriptor, {static_cast<const char*>(bytes), size})

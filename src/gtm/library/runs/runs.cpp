@@ -89,8 +89,8 @@ bool Runs::can_checkpoint(int held_signal) {
 
 void Runs::want(bool is_scratch) {
   check_failure();
-  if (!is_scratch && !planted(Bug::write_passes_output)) let_output_out();
-  pays() ? want_even_if_unpaid() : count_call();
+  const bool is_awaited = !is_scratch && !planted(Bug::write_passes_output) && makes_way_for_output();
+  !is_awaited&& pays() ? want_even_if_unpaid() : count_call();
 }
 
 void Runs::want_even_if_unpaid() {

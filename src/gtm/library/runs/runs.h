@@ -158,6 +158,7 @@ class Runs final : rewind::Owner, Speculation {
   bool has_output() const { return is_open() && !output_.empty(); }
   bool join_run(int descriptor, std::string_view bytes);
   void let_output_out();
+  bool makes_way_for_output();
   void let_output_out_before_lock();
   void pay();
   void begin(Mode mode);

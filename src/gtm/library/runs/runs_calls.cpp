@@ -61,9 +61,9 @@ Result Runs::read_in_run(const Read& read) {
 Result Runs::update(Update update) {
   auto* const sum = std::get_if<Increment>(&update);
   const Key& key = key_of(update);
-  const bool is_scratch = has_output() && process_.is_scratch(key);
+  const bool is_scratch = process_.is_scratch(key);
   if (sum != nullptr && is_enabled() && !is_in_transaction_()) {
-    if (!is_scratch && !planted(Bug::sum_passes_output)) let_output_out();
+    if (!is_scratch && !planted(Bug::sum_passes_output)) makes_way_for_output();
     const bool seems_quiet =
         process_.has_own_job(key) || (is_open() && process_.try_read(Get{key}, Process::When::early));
     if (!counters_.take_if_quiet(key, seems_quiet)) return increment(std::move(*sum));
@@ -88,7 +88,7 @@ std::optional<Result> Runs::write_in_run(const Update& update) {
 }
 
 std::optional<std::string> Runs::replace(const Set& set, std::string_view old) {
-  want(has_output() && process_.is_scratch(set.key));
+  want(process_.is_scratch(set.key));
   std::optional<std::string> present = old.empty() ? std::nullopt : std::optional(std::string(old));
   // The get may have come before this run, whose commit checks only what it has read itself.
   for (bool must_read = is_open();; must_read = true) {

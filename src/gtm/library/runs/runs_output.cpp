@@ -26,6 +26,14 @@ void Runs::let_output_out() {
   if (has_output()) cut("write");
 }
 
+// Before a write that is no scratch. If true, that must be awaited, so that the engine can flush meanwhile.
+bool Runs::makes_way_for_output() {
+  let_output_out();
+  if (!output_.may_be_in_engine()) return false;
+  cut("write");
+  return true;
+}
+
 std::optional<Result> Runs::refusal_of_write() {
   if (!output_.has_unheard_loss()) return std::nullopt;
   output_.on_heard();
