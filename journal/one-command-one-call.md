@@ -12,7 +12,7 @@
 | Take one for every `MERGE` | A large copy within Larch would open a view and fetch pages that it never uses. |
 | **Ask the engine what the destination is** | Chosen. The probe finds the word in which it notes its operands. |
 
-A run or a transaction checks its pages anyway. So only a source of several pages outside those takes a walk.
+A run or a transaction checks its pages anyway. Outside those, several pages are checked as a transaction's reads are, and only a conflict takes a walk.
 
 ## `SET $PIECE` and `SET $EXTRACT`
 
@@ -24,7 +24,7 @@ The engine gets the node, runs one of six operations, and sets the result.
 | Take any get and set of one node for such a command | `set x=^A,$piece(x,"^",2)=1,^A=x` must write `x`. |
 | **Set on condition of the old value, and else run the operation again** | Chosen. The engine stays the only judge of what the command means. |
 
-The compiled code shows which is which. A variable's splice writes straight into the variable, and a node's into a temporary, which the set is then given.
+The compiled code shows which is which. A variable's splice writes straight into the variable, and a node's into a temporary, which the set is then given. [So does an indirect variable's](bugs/indirect-piece-stores-wrong-record.md), so the set must also come from the very next operation.
 
 **What failed.** The hooks were first put in the engine's table as the library loaded. The engine then replaced some of those entries for its character set, so `$PIECE` with one character was atomic and `$EXTRACT` was not. The test has every form for that reason.
 

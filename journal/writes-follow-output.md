@@ -30,3 +30,16 @@ A bare `TSTART` can do better, since its output leaves before its commit. If the
 No checkpoint is taken while a loss is unheard. So no rewind can forget it, and each write is then an awaited call, which is tested in one place.
 
 A program that ignores its TCP socket's errors can now get one from Larch. That needs a reset within one commit: a peer that has gone already is found before anything is held.
+
+## Open: scratch that is ahead of its output
+
+A process that is killed in a commit can have set its own `^TMP` after a line that never left. `test_nor_has_it_set_scratch_nodes_after_that` is an expected failure. These cures were thought through, and **none has been built**.
+
+| Option | What stands in the way |
+|---|---|
+| Commit what precedes the output, flush, and then commit the scratch | Two trips, but a line then leaves before the write ahead of it. Its reader could look for that node in vain, with no fault. |
+| A child that tells the outcome from a scratch node | A refused run may have set what was there already, and its false output would leave. |
+| A child that asks again by the request's number | Exact, but it needs a client of its own, and dies with its container. |
+| The agent, given the device and the bytes with the commit | The likeliest: it outlives the container, and sees both the reply and [the death](wills.md). It needs a message that passes a descriptor for each such run. |
+
+With any survivor, a kill in the flush itself repeats or drops some bytes, and a machine's end loses them.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_merge_into_a_variable_is_of_one_instant`.
 
-**Cost.** Memory for a second copy. Outside a run, a source of over one page takes a walk, and so two more trips.
+**Cost.** Memory for a second copy. Outside a run, a source of over one page that isn't cached takes a trip to check it, and a walk if that fails. At first it always took the walk, and a tester found a cached megabyte ten times slower.

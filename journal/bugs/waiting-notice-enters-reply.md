@@ -6,6 +6,6 @@
 
 **Cause.** Notices went to descriptor 2, which was the connection.
 
-**Fix.** Each notice of the library and of `gtm-env` goes through `give_notice`, which uses the system's log if that is a socket. A fatal error is still written there, as the engine's are.
+**Fix.** Each notice of the library and of `gtm-env` goes through `give_notice`, which uses the system's log if that is a socket. So does the library's `%LARCH-F-SETUP`.
 
 **Tests.** `test_a_notice_never_enters_the_reply_of_a_server_that_inetd_has_started`.

@@ -282,8 +282,7 @@ void tell_user(std::string_view code, std::string_view text) {
 }
 
 void give_up(std::string_view code, std::string_view text) {
-  const std::string line = fmt::format("%LARCH-{}, {}\n", code, text);
-  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
+  tell_user(code, text);
   ::_exit(EXIT_FAILURE);
 }
 

@@ -202,7 +202,7 @@ class Process {
 
 // Gives a notice, in the form of GT.M's own messages.
 void tell_user(std::string_view code, std::string_view text);
-// Writes such a line to standard error, and then the process ends at once.
+// The same, and then the process ends at once.
 [[noreturn]] void give_up(std::string_view code, std::string_view text);
 
 }  // namespace larch::gtm

@@ -4,7 +4,7 @@
 
 namespace larch::gtm {
 
-// A line for a person, from a program that then goes on. It is written to standard error, or to the system's
+// A line for a person. It is written to standard error, or to the system's
 // log if that is a socket: under inetd, the client would take it for a part of its reply.
 void give_notice(const std::string& line);
 

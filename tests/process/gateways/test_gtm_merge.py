@@ -1,8 +1,12 @@
 """M's own MERGE, SET $PIECE and SET $EXTRACT, which GT.M makes of single reads and sets."""
 
+import itertools
+
 import pytest
 
 from cluster import wait_for
+from gtm_runs import with_file
+from known_issues import known_issue, promised
 from test_gtm_library import UTF8
 from test_rights import limit
 
@@ -153,3 +157,25 @@ def test_a_splice_of_a_variable_is_no_splice_of_the_node_that_it_came_from(gtm):
     assert m.run('set ^A="a^b",x=^A write ! read go set $piece(x,"^",2)=1,^A=x write ^A') == ""
     other.run('set ^A="c^d"')
     assert m.run("") == "a^1"
+
+
+def test_a_splice_of_an_indirect_variable_changes_no_later_set(gtm, make_directory):
+    ours, file = gtm.mumps(), with_file(make_directory).mumps()
+    for name, splice, start, stored in itertools.product(
+            ["@v", "@v@(1)"], ['$piece({},"^",{})', '$piece({0},"^^",{1},{1})', "$extract({},{})"],
+            ["{}=^A", '{}="d^e^f",old=$get(^A)'],
+            ["{}", "$get({})", '{}_""', "$select(1:{})", "$extract({},1,99)", '""_{}', "{0},^A={0}",
+             '{}_"!"']):
+        line = (f'set v="x",^A="a^b^c",{start.format(name)},{splice.format(name, 2)}=1,'
+                f"{splice.format(name, 3)}=2,^A={stored.format(name)} write ^A")
+        assert ours.run(line) == file.run(line), line
+
+
+@known_issue("ZSHOW into a global is a kill and many sets, so a process that ends in it leaves a part")
+def test_a_zshow_that_ends_midway_leaves_nothing(make_directory):
+    gtm = make_directory("--no-runs")
+    m, reader = gtm.mumps(), gtm.mumps()
+    m.start('for i=1:1:200000 set v(i)=i zshow:i=200000 "V":^ERR')
+    wait_for(lambda: reader.run("write $data(^ERR)") != "0")
+    m.process.kill()
+    promised(reader.run('write $data(^ERR("V",200000))') != "0")

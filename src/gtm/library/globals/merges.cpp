@@ -80,22 +80,34 @@ Result Merging::read(const Read& read) {
   return result;
 }
 
-// Pages are of one instant in a run or a transaction. Elsewhere only a walk's are, which costs more trips.
+// Pages are of one instant in a run or a transaction. Elsewhere they are checked here. If that fails, a walk
+// is sure to end, but passes over the caches.
 void Merging::read_whole_source() {
   constexpr size_t kMostPagesInRun = 16;
   for (Page page{.root = *source_};; page.after = pages_.back().key) {
     pages_.push_back(transactions_.read(page));
     const bool is_checked =
         transactions_.is_open() || (transactions_.runs().is_open() && pages_.size() < kMostPagesInRun);
-    if (!is_checked && (pages_.size() > 1 || pages_.back().flag)) return walk_source();
+    if (!is_checked && (pages_.size() > 1 || pages_.back().flag)) break;
     if (!pages_.back().flag) return;
   }
+  transactions_.runs().cut("merge");
+  if (!read_and_check_source()) walk_source();
+}
+
+bool Merging::read_and_check_source() {
+  const auto ask = [this](const Read& read) { return process_.prefer_copy(read, process_.read(read)); };
+  Transaction reads;
+  pages_.clear();
+  for (Page page{.root = *source_}; pages_.empty() || pages_.back().flag; page.after = pages_.back().key)
+    pages_.push_back(or_throw(reads.read(page, ask)));
+  std::vector<Command> check = reads.check_requests(process_.has_reached_floor(), process_.restamp());
+  return check.empty() || process_.execute_all(std::move(check)).ok();
 }
 
 // A server's restart may lose the walk's view, and must be only a delay.
 void Merging::walk_source() {
   constexpr int kMostWalks = 8;
-  transactions_.runs().cut("merge");
   for (int walks = 1;; ++walks) {
     Walk walk = process_.session().walk({.root = *source_});
     pages_ = {process_.read_page(walk)};
@@ -178,9 +190,18 @@ Result Merging::set(Set set) {
   return {};
 }
 
+// The servers drop its parts if a minute passes between two, and a cut must be only a delay.
 void Merging::send() {
+  constexpr Duration kSlow = 30s;
+  const std::vector<Update> sets = std::exchange(sets_, {});
   bytes_ = 0;
-  or_throw(process_.execute_all(in_parts(Commit{.updates = std::exchange(sets_, {})})));
+  for (;;) {
+    const Instant began = BootClock::now();
+    Result result = process_.execute_all(in_parts(Commit{.updates = sets}));
+    if (result.status == Status::unavailable && BootClock::now() - began > kSlow) continue;
+    or_throw(std::move(result));
+    return;
+  }
 }
 
 // A run takes only one group, so it is never cut in one.

@@ -23,6 +23,7 @@ class Merging {
  private:
   Result page_after(const Key& node, uint32_t limit);
   void read_whole_source();
+  bool read_and_check_source();
   void walk_source();
   void look_ahead(const Key& node, uint32_t limit);
   Result take_next();

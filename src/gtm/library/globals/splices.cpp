@@ -9,28 +9,41 @@
 namespace larch::gtm {
 namespace {
 
-Splice last_splice;
-const Value* spliced = nullptr;  // Its result.
-const char* spliced_text = nullptr;
-uint32_t spliced_size = 0;
+// The last one, until the next reference.
+struct Made {
+  Splice splice;
+  const Value* result = nullptr;
+  Value value{};
+  // M code calls every operation from one depth, so this word of the stack always says where the present one
+  // returns to.
+  const volatile uintptr_t* return_slot = nullptr;
+  uintptr_t return_address = 0;
+};
+Made made;
 
-// A variable's splice puts its result straight there. A node's is one of the frame's temporaries, as the old
-// value is, and those lie just below the frame.
-bool is_of_node(const Call& call, uintptr_t result, uintptr_t frame) {
+// A named variable's splice puts its result straight there. Any other's is one of the frame's temporaries, as
+// the old value is, and those lie just below the frame.
+bool may_be_of_node(const Call& call, uintptr_t result, uintptr_t frame) {
   constexpr uintptr_t kMostTemporaries = 4096;  // In bytes.
   return result < frame && result + kMostTemporaries > call.registers[0];
 }
 
+// The very next operation stores the result. If that makes no reference, its target was an indirect variable
+// or in a file, and a later set is another command's.
+bool is_in_next_operation() {
+  constexpr uintptr_t kLongestCall = 20;  // With two arguments, in bytes of code. No two calls are as short.
+  return *made.return_slot - made.return_address - 1 < kLongestCall;
+}
+
 void intercept(const Interpreter& interpreter, size_t entry, size_t last_argument) {
   interpreter.before_entry(entry, [&interpreter, last_argument](Call& call) {
-    if (!is_of_node(call, call.registers[last_argument], interpreter.frame())) return;
-    spliced = nullptr;
-    last_splice = {call.target, call.registers};
-    last_splice.make();
+    made.result = nullptr;
+    if (!may_be_of_node(call, call.registers[last_argument], interpreter.frame())) return;
+    const Splice splice{call.target, call.registers};
+    splice.make();
     call.skip();
-    spliced = call.argument<const Value*>(last_argument);
-    spliced_text = spliced->text;
-    spliced_size = spliced->size;
+    const Value* result = call.argument<const Value*>(last_argument);
+    made = {splice, result, *result, &call.return_address, call.return_address};
   });
 }
 
@@ -43,7 +56,7 @@ void Splice::make() const {
 
 // The engine fills those entries as it starts, for its character set. So this waits until it opens a region.
 void intercept_splices(const Interpreter& interpreter) {
-  rewind::keep_values(spliced, last_splice, spliced_text, spliced_size);
+  rewind::keep_values(made);
   interpreter.engine().before("connect", [&interpreter](Call&) {
     static bool is_done = false;
     if (std::exchange(is_done, true)) return;
@@ -55,9 +68,10 @@ void intercept_splices(const Interpreter& interpreter) {
 }
 
 std::optional<Splice> take_splice(const Value* value) {
-  if (spliced == nullptr || std::exchange(spliced, nullptr) != value) return std::nullopt;
-  return value->text == spliced_text && value->size == spliced_size ? std::optional(last_splice)
-                                                                    : std::nullopt;
+  if (made.result == nullptr || std::exchange(made.result, nullptr) != value || !is_in_next_operation())
+    return std::nullopt;
+  return value->text == made.value.text && value->size == made.value.size ? std::optional(made.splice)
+                                                                          : std::nullopt;
 }
 
 }  // namespace larch::gtm

@@ -18,7 +18,7 @@ struct Splice {
 };
 
 void intercept_splices(const Interpreter& interpreter);
-// Call it for each reference. Gives the splice that has made that value since the last, if one has.
+// Call it for each reference. Gives the splice whose own set this is, if it is one.
 std::optional<Splice> take_splice(const Value* value);
 
 }  // namespace larch::gtm
