@@ -337,6 +337,11 @@ SessionId Session::id() const {
   return link_->handle().id();
 }
 
+Instant Session::sure_until() const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->queue().sure_until();
+}
+
 SessionState Session::state() const {
   const Driver::Guard guard = link_->driver().guard();
   return link_->handle().state();

@@ -215,6 +215,7 @@ class Session {
   SessionId id() const;         // None while opening.
   std::string cluster() const;  // As AsyncSession::cluster.
   SessionState state() const;
+  Instant sure_until() const;  // It is `in_doubt` from then on, unless it is renewed.
 
  private:
   friend class Client;

@@ -111,6 +111,11 @@ void Ticket::notify(std::function<void()> task) {
   state_->has_ended ? notice({}) : void(state_->notice = std::move(notice));
 }
 
+bool Ticket::notifies() const {
+  const Driver::Guard guard = driver_.guard();
+  return state_->notice != nullptr;
+}
+
 void Ticket::notify_on_loop(std::function<void()> task) {
   const Driver::Guard guard = driver_.guard();
   if (state_->has_ended) return task();

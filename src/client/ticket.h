@@ -35,6 +35,7 @@ class Ticket {
   // Instead, for a binding's own code, which must neither block nor use the client: has the loop itself run
   // the task, unless the ticket is gone by then. That needs no second thread, and saves a wake-up.
   void notify_on_loop(std::function<void()> task);
+  bool notifies() const;  // Whether either of those is to come.
   uint64_t call() const;  // Names it to Session::cancel_lock.
 
  private:

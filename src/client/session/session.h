@@ -99,6 +99,7 @@ class Session {
   SessionId id() const { return credentials_.id; }
   const std::string& cluster() const { return cluster_; }
   SessionState state() const;
+  Instant sure_until() const { return lease_.sure_until(); }
 
   // From the core. Only run() sends. It reads the clock itself, as its callbacks may take any time.
   void on_opened(Instant now, const wire::Opened& opened);
@@ -313,6 +314,7 @@ class Session {
   double window_ = wire::kRequestWindow;
   Instant resume_at_;            // After a `retry`.
   Instant cancel_at_ = kNever;   // When to send a Cancel for the lock in flight.
+  Instant cancelled_at_;         // When the first copy of that Cancel left.
   Instant confirm_at_ = kNever;  // When to confirm a large reply, if no request has by then.
   Instant keep_turn_at_ = kNever;
   Instant end_of_turn_;

@@ -12,7 +12,9 @@ namespace larch::client {
 namespace {
 
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
+// Ever more rarely, since thousands may time out in an outage.
 constexpr Duration kCancelPeriod = 100ms;
+constexpr Duration kLongestCancelPeriod = 3s;
 
 std::optional<usage::Wait> wait_for(const QueuedCall& call) {
   if (call.is<Lock>()) return usage::Wait::lock;
@@ -131,11 +133,12 @@ void Session::send_requests(Instant now) {
     if (!call.result && !call.in_flight) {
       if (!core_.can_send(*this)) return;
       send_request(now, call);
-      if (is_cancelled) cancel_at_ = now;
+      if (is_cancelled) cancel_at_ = {};
     }
     if (is_cancelled && !call.result && now >= cancel_at_) {
       core_.send(wire::Cancel{credentials_, call.number});
-      cancel_at_ = now + kCancelPeriod;
+      if (cancel_at_ == Instant{}) cancelled_at_ = now;
+      cancel_at_ = now + std::clamp((now - cancelled_at_) / 2, kCancelPeriod, kLongestCancelPeriod);
     }
     if (is_close || call.is<Lock>() || !call.lock_steps.empty() || call.parts() > 0) return;
   }

@@ -171,7 +171,7 @@ bool Process::has_lasting_session() const {
 
 bool Process::is_ready() {
   if (!has_lasting_session() || session_->state() != SessionState::live) return false;
-  return settle([last = BootClock::now() + kLongestWait] { return BootClock::now() >= last; });
+  return settle([this, last = BootClock::now() + kLongestWait] { return has_come(last); });
 }
 
 Result Process::read_page(Walk& walk) {
@@ -228,7 +228,7 @@ void Process::check_holds(const std::vector<Key>& names) const {
 
 // Nobody will wait for it soon, so the client's thread has to send it.
 void Process::abandon(Ticket ticket) {
-  ticket.notify_on_loop([] {});
+  watch(ticket);
   abandoned_.push_back(std::move(ticket));
 }
 

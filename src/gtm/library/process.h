@@ -113,6 +113,9 @@ class Process {
   void give_back_berth(Key name) { abandon(session_->give_back({{std::move(name)}})); }  // It never waits.
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
+  // Every wait sleeps, so its conditions must read the clock by this. If that has yet to come, they are asked
+  // again then.
+  bool has_come(Instant time);
   std::optional<Result> await_turn(Ticket& claim, const Condition& gives_up);
 
   void count(wire::RunCount count) {
@@ -160,7 +163,7 @@ class Process {
   Instant end_of_goodbye();
   void note_routine();
   bool must_stop_waiting() const;
-  Condition ends_read() const;
+  Condition ends_read();
   bool is_in_outage();
   Condition ends_lock(Condition is_over);
   Condition breaks_off(const LockWait& wait);
@@ -175,11 +178,9 @@ class Process {
   std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up,
                                     std::optional<std::vector<Span>> written = {});
   // The caller must give it to the floor.
-  std::optional<Result> await_result(Ticket& ticket, const Condition& gives_up) {
-    return await_dozing(ticket, gives_up, kNever, kNever);
-  }
-  std::optional<Result> await_dozing(Ticket& ticket, const Condition& gives_up, Instant from, Instant until,
-                                     bool ends_doze = false);  // By its notice.
+  std::optional<Result> await_result(Ticket& ticket, const Condition& gives_up, bool is_slow = false);
+  // The client's thread then sends it, and its answer ends any doze.
+  static void watch(Ticket& ticket);
 
   const Interpreter& interpreter_;
   const Settings settings_;
@@ -191,6 +192,7 @@ class Process {
   std::list<Ticket> abandoned_;     // Lock calls and their unlocks, for which the program didn't wait.
   Instant doubted_since_ = kNever;  // Its lease, with no answer since.
   Instant goodbye_ends_ = kNever;
+  Instant next_look_;  // Of the present wait.
   uintptr_t noted_routine_ = 0;
   bool forked_ = false;
   bool exiting_ = false;

@@ -8,6 +8,7 @@
 #include "gtm/library/host.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/process.h"
+#include "gtm/library/rewind/alarm.h"
 #include "gtm/library/rewind/rewind.h"
 #include "tree/move_position.h"
 
@@ -16,21 +17,15 @@ namespace {
 
 // Nearly every call is answered within the first wait, which therefore asks the kernel nothing.
 constexpr Duration kFirstWait = 10ms;
-// Thousands may wait for one lock, and their looks would starve the agent. So a long wait dozes between them.
-constexpr Duration kWaitBeforeDozing = 2s;
-constexpr Duration kLongestDoze = 500ms;
+// Only so that it notices a lease that is sure again. Thousands may wait, and looks would starve their agent.
+constexpr Duration kLongestDoze = 10s;
+// The cluster ends a wait by itself, unless its clock has stood still. To cancel it costs two more calls.
+constexpr Duration kLatestTimeout = 500ms;
 // A failover or an agent's restart raises no error. By now it is an outage.
 constexpr Duration kLongestDelay = 10s;
 // A lease counts from before the outage began, so it is in doubt up to this long before kLongestDelay is
 // over.
 constexpr Duration kLongestDoubt = 3s;
-
-// All the engine's timers share one alarm, and its signal doesn't end the client's wait.
-Duration time_to_next_look(Duration longest) {
-  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < longest) return left;
-  const Duration left = time_to_alarm();
-  return left > 0s ? std::min<Duration>(left + 100us, longest) : longest;
-}
 
 Result not_granted(const LockWait& wait) {
   return wait.has_timed_out() || wait.must_yield()
@@ -50,8 +45,7 @@ Result Process::interrupted() {
 }
 
 std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_up) {
-  std::optional<Result> turn =
-      await_dozing(claim, gives_up, BootClock::now() + kLongestWait, kNever, /*ends_doze=*/true);
+  std::optional<Result> turn = await_result(claim, gives_up);
   if (turn) floor_.on_turn(*turn);
   return turn;
 }
@@ -61,23 +55,24 @@ bool Process::must_stop_waiting() const {
   return interpreter_.event() != 0 && !interpreter_.has_job_interrupt();
 }
 
-Process::Condition Process::ends_read() const {
+Process::Condition Process::ends_read() {
   return [this, earliest = BootClock::now() + kLongestDelay] {
-    return must_stop_waiting() && BootClock::now() >= earliest;
+    return must_stop_waiting() && has_come(earliest);
   };
 }
 
 // Failovers are only a delay, even if one follows another.
 bool Process::is_in_outage() {
-  const Instant now = BootClock::now();
-  doubted_since_ = session_->state() == SessionState::in_doubt ? std::min(doubted_since_, now) : kNever;
-  return now - kLongestDoubt >= doubted_since_;
+  const bool is_in_doubt = session_->state() == SessionState::in_doubt;
+  doubted_since_ =
+      is_in_doubt ? std::max(std::min(doubted_since_, BootClock::now()), session_->sure_until()) : kNever;
+  return is_in_doubt && has_come(doubted_since_ + kLongestDoubt);
 }
 
 Process::Condition Process::ends_lock(Condition is_over) {
   return [this, is_over = std::move(is_over), last = kNever]() mutable {
     if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
-    return is_in_outage() && BootClock::now() >= last;
+    return is_in_outage() && has_come(last);
   };
 }
 
@@ -89,6 +84,9 @@ Process::Condition Process::breaks_off(const LockWait& wait) {
 Result Process::lock(Lock request, const LockWait& wait) {
   if (!request.is_berth.value) before_awaited_call();
   const auto must_end = [&] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
+  const auto is_overdue = [&] {
+    return (wait.deadline == kNever || has_come(wait.deadline + kLatestTimeout)) && wait.has_timed_out();
+  };
   const Condition gives_up = breaks_off(wait);
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
     if (!settle(gives_up)) return interrupted();
@@ -102,11 +100,10 @@ Result Process::lock(Lock request, const LockWait& wait) {
     asking_.emplace(LockCall{session().start(std::move(command)), {request.names, request.mode}});
     const auto is_done = [&] {
       if (!asking_) return true;
-      if (!over && (over = must_end())) session_->cancel_lock();
+      if (!over && (over = wait.must_yield() || must_stop_waiting() || is_overdue())) session_->cancel_lock();
       return gives_up();
     };
-    std::optional<Result> result =
-        await_dozing(asking_->ticket, is_done, BootClock::now() + kWaitBeforeDozing, wait.deadline);
+    std::optional<Result> result = await_result(asking_->ticket, is_done, /*is_slow=*/request.is_berth.value);
     if (!asking_) continue;
     if (!result) {
       withdraw_lock();
@@ -161,41 +158,48 @@ void Process::give_back(const std::vector<Key>& names) {
     if (abandoned_.empty() && session().try_execute(unlock)) continue;
     abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
   }
-  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify_on_loop([] {});
+  if (!names.empty() && !settle(ends_lock([] { return true; }))) watch(abandoned_.back());
 }
 
-// It dozes only between those times, and only while the lease is sure, since an outage is told by the clock.
-std::optional<Result> Process::await_dozing(Ticket& ticket, const Condition& gives_up, Instant from,
-                                            Instant until, bool ends_doze) {
+bool Process::has_come(Instant time) {
+  if (BootClock::now() >= time) return true;
+  next_look_ = std::min(next_look_, time);
+  return false;
+}
+
+void Process::watch(Ticket& ticket) {
+  if (!ticket.notifies()) ticket.notify_on_loop(end_doze);
+}
+
+// It sleeps until the answer, a signal, or the first time that any condition has asked about.
+std::optional<Result> Process::await_result(Ticket& ticket, const Condition& gives_up, bool is_slow) {
   bool is_long = false;
   const absl::Cleanup wake_watchdog = [&] {
     if (is_long) rewind::on_long_wait(false);
   };
-  for (Duration patience = kFirstWait;;) {
+  for (Duration patience = is_slow ? Duration() : kFirstWait;; patience = {}) {
     if (std::optional<Result> result = ticket.take(patience)) {
       doubted_since_ = kNever;
       return result;
     }
     rewind::on_long_wait(is_long = true);
-    if (is_told_to_stop()) {
-      session_->cancel_lock();
-      // The stop must be served before the program hears of this, so no transaction may hold it back.
-      if (speculation_ != nullptr) speculation_->while_waiting();
-      // A write is never given up, and what the program did after it must not be undone if it applies.
-      if (!gives_up && BootClock::now() < end_of_goodbye()) continue;
-      return Result::failure(Status::outcome_unknown, "the process is being stopped");
-    }
-    // The alarm may ring just after the handlers have run, and they may set another.
-    patience = time_to_next_look(kLongestWait);
+    watch(ticket);
+    next_look_ = BootClock::now() + kLongestDoze;
+    if (is_told_to_stop()) session_->cancel_lock();
+    // A stop must be served before the program hears of this, so no transaction may hold it back.
     if (speculation_ != nullptr) speculation_->while_waiting();
-    run_postponed_handlers();
-    patience = std::min(patience, time_to_next_look(kLongestWait));
-    if (gives_up && gives_up()) return std::nullopt;
-    const Instant now = BootClock::now();
-    if (now < from || now + kLongestDoze >= until || session_->state() != SessionState::live) continue;
-    if (!std::exchange(ends_doze, true)) ticket.notify_on_loop(end_doze);
-    doze(time_to_next_look(kLongestDoze));
-    patience = {};
+    if (is_told_to_stop()) {
+      // A write is never given up, and what the program did after it must not be undone if it applies.
+      if (gives_up || has_come(end_of_goodbye()))
+        return Result::failure(Status::outcome_unknown, "the process is being stopped");
+    } else {
+      run_postponed_handlers();
+      if (gives_up && gives_up()) return std::nullopt;
+    }
+    // No signal tells of these.
+    for (const Instant time : {session_->sure_until(), rewind::deferred_alarm()}) has_come(time);
+    if (rewind::has_checkpoint()) has_come(lock_deadline());
+    doze(next_look_ - BootClock::now());
   }
 }
 

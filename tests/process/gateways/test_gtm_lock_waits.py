@@ -163,7 +163,7 @@ def test_a_long_wait_seldom_wakes_and_still_serves_an_interrupt_and_its_grant(cl
     time.sleep(3)
     began, before = time.monotonic(), sleeps_of(m)
     time.sleep(4)
-    assert (sleeps_of(m) - before) / (time.monotonic() - began) < 8  # Ten times a second, it was.
+    assert (sleeps_of(m) - before) / (time.monotonic() - began) < 1
     m.process.send_signal(signal.SIGUSR1)
     assert other.run("for  quit:$data(^SERVED)  hang .05") == ""
     await_waiter(cluster, "^DESK")

@@ -68,6 +68,8 @@ void Ticket::notify_on_loop(std::function<void()> task) {
   state_->result ? task() : void(state_->notice = std::move(task));
 }
 
+bool Ticket::notifies() const { return state_->notice != nullptr; }
+
 uint64_t Ticket::call() const { return state_->receipt.is_own ? state_->receipt.serial : 0; }
 
 Ticket Walk::start_next_page() { std::abort(); }  // NOLINT(readability-convert-member-functions-to-static)
@@ -120,6 +122,7 @@ void Session::cancel_lock(uint64_t call) { caller_->queue().cancel_lock(call); }
 void Session::keep_turn_until(Instant end) { caller_->queue().keep_turn_until(end); }
 LogPoint Session::restamp(const Provenance& provenance) { return caller_->session().restamp(provenance); }
 SessionState Session::state() const { return caller_->session().state(); }
+Instant Session::sure_until() const { return caller_->queue().sure_until(); }
 Key Session::edge_of(const Query& query) const { return caller_->session().edge_of(query); }
 
 bool Session::holds_all(const std::vector<Key>& names) const {

@@ -18,6 +18,7 @@ struct BootClock {
 class Ticket {
  public:
   std::optional<Result> take(Duration patience);
+  bool notifies() const;
   void notify_on_loop(std::function<void()> task);
   uint64_t call() const;
 
@@ -55,6 +56,7 @@ class Session {
 
   Duration quickest_trip() const;
   Instant stamped_at() const;
+  Instant sure_until() const;
   Duration in_recalls() const;
   uint32_t grain() const;
   bool is_busy(const Key& counter) const;

@@ -122,6 +122,7 @@ Duration lock_time_left() {
 void on_lock_refused() { engine().memory.command.is_refused = true; }
 bool make_lock_again() { return engine().memory.command.is_unanswered = true; }
 void restart_lock_timeout() {
+  if (engine().memory.command.deadline == kNever) return;
   engine().memory.command.deadline = BootClock::now() + engine().memory.command.timeout;
 }
 void on_failure_after_local_wait() {}
@@ -160,6 +161,7 @@ void run_postponed_handlers(int except) {
 }
 
 void doze(Duration longest) {
+  ++engine().counts.dozes;
   if (!engine().ends_doze) engine().wait_until(BootClock::now() + longest);
   engine().ends_doze = false;
 }
@@ -170,7 +172,6 @@ void end_doze() {
 }
 
 // Timers. Its programs set neither $ZTIMEOUT nor $ZMAXTPTIME.
-Duration time_to_alarm() { return {}; }
 Instant rewind::deferred_alarm() { return kNever; }
 Instant timeout_time() { return kNever; }
 Duration longest_transaction() { return {}; }

@@ -28,10 +28,12 @@ class Mumps {
     int awaited = 0;     // Writes and lock calls.
     int rewinds = 0;
     int berths = 0;
+    int dozes = 0;
     int waits() const { return commits + claims + slow_reads + awaited + berths; }
     void operator+=(const Counts& more) {
       *this = {commits + more.commits, claims + more.claims,   slow_reads + more.slow_reads,
-               awaited + more.awaited, rewinds + more.rewinds, berths + more.berths};
+               awaited + more.awaited, rewinds + more.rewinds, berths + more.berths,
+               dozes + more.dozes};
     }
   };
   // An M error. TRESTNOT is `conflict`, and Ctrl-C is `cancelled`.

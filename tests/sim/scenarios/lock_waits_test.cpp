@@ -160,7 +160,7 @@ TEST_P(LockWaits, SoDoesAFailover) {
   for (Clerk& clerk : clerks) sign(clerk, 6s);
   run(3s);
   leader().cut_power();
-  expect_all_time_out_after(6s, 500ms);
+  expect_all_time_out_after(6s, 1s);
 }
 
 TEST_P(LockWaits, ControlCEndsEveryWaitAtOnce) {
@@ -247,6 +247,8 @@ TEST_P(LockWaits, ALockThatRepeatsATimeoutCostsOneCall) {
   ASSERT_TRUE(all_end_within(1s));
   const Mumps::Counts counts = clerks[0].job->counts();
   EXPECT_GE(counts.berths, 19);
+  EXPECT_LE(counts.berths, 21);
+  EXPECT_LE(counts.dozes, 25);
   EXPECT_LE(counts.rewinds, 2);
   EXPECT_LE(counts.waits() - counts.berths, 5);
 }
@@ -260,6 +262,26 @@ TEST_P(LockWaits, AndOneForAnotherNameIsStillARun) {
   });
   ASSERT_TRUE(all_end_within(2s));
   EXPECT_EQ(clerks[0].job->counts().awaited, 0);
+}
+
+TEST_P(LockWaits, EveryWaitSleepsThroughAnOutage) {
+  hire(4);
+  hold();
+  sign(clerks[0]);
+  sign(clerks[1], 3s);
+  run(1s);
+  for (ServerProcess& server : world().servers()) server.kill();
+  play(clerks[2], [this](Mumps& m) { m.set(a, "1"); });
+  play(clerks[3], [this](Mumps& m) { m.get(b); });
+  run(30s);
+  for (const Clerk& clerk : clerks) {
+    EXPECT_GT(clerk.job->counts().dozes, 0);
+    EXPECT_LT(clerk.job->counts().dozes, 12);
+  }
+  for (ServerProcess& server : world().servers()) server.start();
+  leader();
+  let_go();
+  EXPECT_TRUE(all_end_within(3s));
 }
 
 class LockWaitsInAnOldFormat : public LockWaits {

@@ -23,7 +23,7 @@ JobNumbers::JobNumbers(Process& process) : process_(process) {
 
 pid_t JobNumbers::claim() {
   const auto explain_wait = [this, when = BootClock::now() + kQuietWait]() mutable {
-    if (BootClock::now() < when) return;
+    if (!process_.has_come(when)) return;
     when = kNever;
     tell_user("I-WAITING", "no answer yet from the cluster, through " + process_.settings().agent.string());
   };

@@ -29,7 +29,7 @@ constexpr std::array kFaults{SIGSEGV, SIGBUS, SIGFPE, SIGILL};
 constexpr Duration kRetryInLibc = 50us;
 constexpr Duration kRetryInLibrary = 500us;
 constexpr Duration kLongestRetry = 32ms;
-constexpr Duration kRetryInWait = 1s;
+constexpr Duration kRetryInWait = 1h;  // Its end brings the next.
 
 const Engine* watched_engine = nullptr;
 Memory compiled;

@@ -26,8 +26,8 @@ constexpr size_t kMostDoublings = 12;
 // A long queue is no reason to give up: the awaited calls would only make it longer.
 Process::Condition Runs::in_outage() {
   return [this, earliest = BootClock::now() + kOutage] {
-    return BootClock::now() >= earliest &&
-           (rewind::has_waiting_signal() || process_.state() != SessionState::live);
+    return (rewind::has_waiting_signal() || process_.state() != SessionState::live) &&
+           process_.has_come(earliest);
   };
 }
 

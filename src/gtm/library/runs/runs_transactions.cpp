@@ -19,6 +19,7 @@ using Outcome = Tally::Outcome;
 // A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
 constexpr Duration kLongestTransaction = 500ms;
 constexpr Duration kLongestColdTransaction = 5s;
+constexpr Duration kNextLookWhileHolding = 100ms;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
 constexpr Duration kLatestInterrupt = 5s;
@@ -126,6 +127,8 @@ void Runs::while_waiting() {
     return await_screen(is_stuck);
   }
   keep_guard_if_able();
+  // Nothing tells when a screen is paused. And what it holds back has several limits.
+  if (output_.due() != kNever) process_.has_come(BootClock::now() + kNextLookWhileHolding);
 }
 
 void Runs::end_guard() {
