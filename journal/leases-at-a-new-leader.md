@@ -18,7 +18,7 @@ Live holders still lost their locks in two ways: after 260 s of short terms, and
 
 **Format 7.** Old entries must replay as they did, so the rule begins with format 8. With nothing in its place, far holders would be worse off than under 0.9.0 for as long as an upgrade stays unconfirmed. So there a new leader stops the clock for its first 2 s, if any lease has under 5 s left. The bookmark's sum of short terms, the list in `Attach`, the client's first message and the `LongTerm` note keep their places in the encodings, and are passed over.
 
-**The cost.** A dead holder's lock lasts up to 5 s longer at each change of leader, and for as long as no term lasts 5 s. A healthy session has 8 s or more left, so a term's first entry changes no row for it.
+**The cost,** unless [its agent speaks for it](bugs/dead-lock-outlasts-hand-overs.md). A dead holder's lock lasts up to 5 s longer at each change of leader, and for as long as no term lasts 5 s. A healthy session has 8 s or more left, so a term's first entry changes no row for it.
 
 Before the confirmation those stops add up, and the promise had left that out. A record had a dead holder's lock last 19.6 s over five terms. To repeat it, kill one program, kill a holder 5 s later, and hand over 0.5, 3 and 6 s after that. In one run each, its lock lasted 9.7 s on 0.9.0, 15.5 s unconfirmed, and 11.1 s confirmed. The promise now says so.
 

@@ -69,6 +69,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
       return fmt::format("a message holds from 1 to {} reads", wire::kMaxReadsInMessage);
     }
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
+    if (!ping->silent.value.empty()) return "only an agent may name silent sessions";
     if (ping->sessions.size() + ping->dead.value.size() > wire::kMaxSessionsInPing) {
       return fmt::format("a ping names at most {} sessions", wire::kMaxSessionsInPing);
     }
@@ -115,6 +116,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   now_ = now;
   if (const auto client = clients_.find(connection); client != clients_.end()) {
+    if (client->second.has_no_other_agent) silences_.on_message(now, message);
     on_client_message(now, client->second, message);
   } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
     pass_on_page(transport_, std::move(*page));
@@ -141,6 +143,9 @@ Instant Core::poll(Instant now) {
   while (std::optional<Door::Call> call = door_.take_due(now)) let_in(now, *std::move(call));
   // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
   if (subscriber_) poll_subscriber(now);
+  if (auto silent = uplink_.attached() ? silences_.take_due(now) : std::vector<wire::Credentials>();
+      !silent.empty())
+    uplink_.forward_ping(now, {.silent = {std::move(silent)}});
   Instant wake = uplink_.poll(now);
   if (subscriber_) wake = std::min(wake, poll_subscriber(now));
   if (cache_) cache_->turns().end_long_turns(now);
@@ -248,6 +253,7 @@ void Core::on_attaching(Instant now) {
 }
 
 void Core::on_attached() {
+  silences_.on_attached();
   if (limited_.rights != uplink_.rights()) on_new_rights();
   for (auto& [connection, client] : clients_) {
     client.ping.reset();
@@ -298,7 +304,10 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                  [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                  [&](const wire::HeartbeatReply& reply) { leader_clock_.on_stamp(now, reply.stamp.value); },
                  [&](const wire::Soon& soon) { wake_ahead(soon.route); },
-                 [&](const wire::Pong& pong) { end_wait(pong.route, message); },
+                 [&](const wire::Pong& pong) {
+                   for (const SessionId session : pong.ended) silences_.on_ended(session);
+                   end_wait(pong.route, message);
+                 },
                  [&](const wire::Recall& recall) { on_recall(now, recall); },
                  [](const auto& /*not for agents*/) {}},
       message);
@@ -420,7 +429,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     if (subscriber_ && subscriber_->follows()) subscriber_->reach(wish->floor);
     return;
   }
-  if (std::holds_alternative<wire::Obsolete>(message)) return;
+  if (std::holds_alternative<wire::OnlyAgent>(message)) {
+    client.has_no_other_agent = true;
+    return;
+  }
   if (const auto* hits = std::get_if<wire::CopyHits>(&message)) {
     counters_.reads_on_copies += hits->reads;
     return;

@@ -7,6 +7,7 @@
 #include "agent/cache/cache.h"
 #include "agent/counters.h"
 #include "agent/door.h"
+#include "agent/silences.h"
 #include "agent/subscriber.h"
 #include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
@@ -61,8 +62,9 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
     bool reads_room = false;
-    bool follows = false;          // As in WantCopies.
-    bool uses_door = false;        // It has followed, so it is an M process, with one call at a time.
+    bool follows = false;    // As in WantCopies.
+    bool uses_door = false;  // It has followed, so it is an M process, with one call at a time.
+    bool has_no_other_agent = false;
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // Its last since the last attachment, and when that came.
     std::optional<wire::Ping> ping;
@@ -132,6 +134,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   Shelf shelf_{table_};
   Guesser guesser_;
   Door door_;
+  Silences silences_;
   std::optional<Cache> cache_;  // The leased one.
   // These two need a table too.
   std::optional<Cache> copy_;

@@ -12,6 +12,7 @@ enum class Bug {
   vote_from_old_disk,
   expire_early,
   keep_short_leases,
+  lengthen_silent_lease,
   reprieve_holder,
   keep_deposits_of_reprieved,
   heed_one_agent,

@@ -180,6 +180,15 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping, WallTime 
     if (session != nullptr && session->progress.wants_reprieves.value)
       tables_.sessions.refuse_renewals(*session);
   }
+  for (const wire::Credentials& credentials : ping.silent.value) {
+    Session* session = tables_.sessions.find(credentials);
+    if (session == nullptr || session->ended()) {
+      pong.ended.push_back(credentials.id);
+    } else {
+      tables_.sessions.shorten_lease(*session);
+      tables_.locks->table()->touch(session->id);
+    }
+  }
   for (const wire::Ping::Label& label : ping.labels.value) {
     Session* session = tables_.sessions.find(label.session);
     if (session != nullptr && !session->ended() && session->progress.used == label.after &&

@@ -36,7 +36,7 @@ using Message =
                            CopyHits, Reroute, Bulletin, Clearance, Escrow, Escrowed, Deposit, Receipt,
                            Bringing, Brought, TurnReport, Soon, Alive, RevokedServers, Unreachable, Greeting,
                            RunCounts, WantChanges, ChangesPage, Introduction, Limited, Usage, Promoted, Watch,
-                           Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings, CatchUp, CaughtUp,
+                           Tips, KeepTurn, OnlyAgent, Unknown, Probe, Echo, Timings, CatchUp, CaughtUp,
                            Subscribe, Unsubscribed, WantNews, News, WantHorizon, Horizon, LeaseHolders>>;
 
 // The memory that it takes, roughly.

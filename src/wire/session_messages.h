@@ -289,8 +289,10 @@ struct Ping {
   Since<8, Visits> visits;
   Since<9, CertificateHash> certificate;    // As in an Owner, for sessions from before that had one.
   Since<9, std::vector<Credentials>> dead;  // Their processes have ended, so they get no more reprieves.
+  // From their only agent. They lose what new leaders have added to their leases.
+  Since<9, std::vector<Credentials>> silent;
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS(takes_signals, labels, visits, certificate, dead)
+  LARCH_ADDED_FIELDS(takes_signals, labels, visits, certificate, dead, silent)
 
   bool has_only_notes() const { return sessions.empty() && !visits.value.encoded.empty(); }
 };
@@ -330,8 +332,8 @@ struct Alive {
   LARCH_OPEN_FIELDS()
 };
 
-// Clients of 0.9.0 send it, and agents pass over it.
-struct Obsolete {
+// A client's first message to its agent, if it will try no other. So what that agent doesn't hear, none does.
+struct OnlyAgent {
   LARCH_OPEN_FIELDS()
 };
 

@@ -13,8 +13,8 @@ from testbed import BUILD
 class Client:
     """Writes the record of a process with one session. Times are in seconds."""
 
-    def __init__(self, machine="one"):
-        self._lines = [f"clock {machine} 0", "agents socket"]
+    def __init__(self, machine="one", agent="socket"):
+        self._lines = [f"clock {machine} 0", f"agents {agent}"]
         self._calls = 0
 
     def event(self, time, text):
@@ -378,13 +378,16 @@ def test_a_killed_clients_write_may_pass_only_one_that_was_refused(tmp_path):
     assert broken(tmp_path, [killed("refused 0"), reader("=a")]) == {"linearizable"}
 
 
-@pytest.mark.parametrize("terms, options, kept_until", [
-    ([], [], 13.1), ([3], [], 13.1), ([11], [], 17), ([11, 15], [], 21), ([14], [], 13.1),
-    ([3], ["--upgrade"], 15.1)])
-def test_only_a_new_leader_excuses_a_dead_holders_longer_lease(tmp_path, terms, options, kept_until):
+@pytest.mark.parametrize("terms, options, serving, kept_until", [
+    ([], [], "other", 13.1), ([3], [], "other", 13.1), ([11], [], "other", 17), ([11, 15], [], "other", 21),
+    ([14], [], "other", 13.1), ([3], ["--upgrade"], "socket", 15.1),
+    ([11, 15], [], "socket", 14.1), ([11, 14, 17], [], "socket", 15)])
+def test_a_new_leader_excuses_a_dead_holders_longer_lease_only_while_its_agent_is_away(
+        tmp_path, terms, options, serving, kept_until):
     log = tmp_path / "server.log"
     log.write_text("".join(time.strftime("%F %T.000 info: leading term 2\n", time.localtime(began))
                            for began in terms))
     for late, promises in (-0.5, set()), (0.5, {"locks-come-free"}):
-        records = [holder(), Client().writes(0, 30), taker(kept_until + late, outcome="lock_timeout")]
+        records = [holder(), Client(agent=serving).writes(0, 30),
+                   taker(kept_until + late, outcome="lock_timeout")]
         assert broken(tmp_path, records, log, *options) == promises

@@ -65,7 +65,7 @@ LEFT_TO_THE_SIMULATOR += ["fresh_is_committed", "fresh_when_deposed", "fresh_by_
 # These need a holder of a lease to be cut off in the moment of a failover.
 LEFT_TO_THE_SIMULATOR += ["lease_unlisted", "await_one_holder"]
 # This needs a lease to be nearly over at a change of leader.
-LEFT_TO_THE_SIMULATOR += ["keep_short_leases"]
+LEFT_TO_THE_SIMULATOR += ["keep_short_leases", "lengthen_silent_lease"]
 # Only M processes wait for berths.
 LEFT_TO_THE_SIMULATOR += ["pass_berth", "claim_out_of_berth_order", "keep_berth"]
 # The rig moves no name.

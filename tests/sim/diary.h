@@ -97,7 +97,8 @@ struct Diary {
   size_t unlocks_applied = 0;
   std::map<RequestNumber, Command> logged;
   Time renewed{};
-  Duration heard{};  // By the log's clock.
+  Time named_silent = Time::min();  // By its agent, in the log.
+  Duration heard{};                 // By the log's clock.
   bool wants_reprieves = false;
   Time expired = Time::max();  // Or a batch of it failed. Its requests are refused from then on.
   bool lost_locks = false;     // Otherwise than by a close that succeeded.

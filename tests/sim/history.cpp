@@ -288,6 +288,12 @@ void History::note_inputs(const state::Entry& entry) {
     }
     if (std::holds_alternative<state::ReturnWaits>(input.what)) queues_.on_waits_returned();
     rights_.on_committed(input);
+    if (const auto* ping = std::get_if<wire::Ping>(&input.what)) {
+      for (const wire::Credentials& session : ping->silent.value) {
+        if (Diary* diary = find(session.id)) diary->named_silent = proposed_;
+        timeline_.tally("sessions that their agents named as silent");
+      }
+    }
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       note_open(*open);
     } else if (const wire::Request* request = request_in(input)) {
@@ -343,6 +349,8 @@ void History::check_silences(const state::Entry& entry) {
   if (entry.starts_term) log_time_of_term_ = log_time_;
   for (const state::Input& input : entry.inputs) {
     if (const auto* open = std::get_if<wire::Open>(&input.what)) by_nonce_.at(open->nonce)->heard = log_time_;
+    const auto* ping = std::get_if<wire::Ping>(&input.what);
+    if (ping != nullptr && !ping->silent.value.empty()) continue;
     for_each_part<wire::Credentials>(input, [this](const wire::Credentials& session) {
       if (Diary* diary = find(session.id)) diary->heard = log_time_;
     });
@@ -583,7 +591,8 @@ void History::on_ended(Diary& diary) {
   } else if (timeline_.now() < diary.renewed + kSessionLease) {
     timeline_.fail("session #{} expired {} ms after its renewal", diary.number,
                    (timeline_.now() - diary.renewed) / 1ms);
-  } else if (!had_failed && !diary.ordered_to_end && term_began_ && timeline_.now() < *term_began_ + 5s) {
+  } else if (!had_failed && !diary.ordered_to_end && term_began_ && timeline_.now() < *term_began_ + 5s &&
+             diary.named_silent < diary.renewed) {
     timeline_.fail("session #{} expired {} ms after its term began", diary.number,
                    (timeline_.now() - *term_began_) / 1ms);
   }

@@ -62,6 +62,7 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   set_rights("");
   if (usage::Wills* wills = host_.wills()) wills->use_agent(options_.agents[agent_]);
   copies_.reset(host_.lease_table(connection));
+  if (options_.agents.size() == 1) send(wire::OnlyAgent{});
   must_want_copies_ = true;
   send_wishes();
   resend_everything(now);

@@ -163,7 +163,8 @@ InputNumber Proposer::last_through(Index index) const {
 }
 
 Index Proposer::unapplied_expiry() const {
-  return !unapplied_.empty() && next_lapse_ && *next_lapse_ <= proposed_.time ? proposed_.index : Index{};
+  const bool may_lapse = (next_lapse_ && *next_lapse_ <= proposed_.time) || !has_applied(last_shortening_);
+  return !unapplied_.empty() && may_lapse ? proposed_.index : Index{};
 }
 
 }  // namespace larch::server

@@ -49,6 +49,8 @@ class Proposer {
   InputNumber last_applied() const { return applied_.inputs; }
   bool has_applied(InputNumber input) const { return input <= applied_.inputs; }
   Index applied_index() const { return applied_.index; }
+  // Its last input may end a lease sooner than the applied state says.
+  void on_lease_shortened() { last_cancel_ = last_shortening_ = added_.inputs; }
   bool has_unapplied_cancel() const { return last_cancel_ > applied_.inputs; }
   uint64_t unapplied_bytes() const { return added_.bytes - applied_.bytes; }
   // The last input in the entries up to that one, or that has applied.
@@ -104,6 +106,7 @@ class Proposer {
   std::deque<Totals> unapplied_;
   std::optional<Duration> next_timeout_;  // These two on the scale of Totals::time.
   std::optional<Duration> next_lapse_;
+  InputNumber last_shortening_;
 };
 
 }  // namespace larch::server

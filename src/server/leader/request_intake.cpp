@@ -105,7 +105,13 @@ void RequestIntake::on_open(Instant now, AttachmentId attachment, wire::Open&& o
 // Without room these two are dropped, since the client repeats them.
 void RequestIntake::on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping) {
   if (!parts_.proposer.has_room(kUrgentShare)) return parts_.proposer.on_renewal_dropped(now);
-  parts_.proposer.add(now, {attachment, std::move(ping)}, Haste::with_tick);
+  // Most of the silent have closed.
+  const auto may_be_open = [this](const wire::Credentials& session) {
+    return parts_.sessions.admits(session) || !parts_.proposer.first_entry_applied();
+  };
+  const bool shortens = std::ranges::any_of(ping.silent.value, may_be_open);
+  parts_.proposer.add(now, {attachment, std::move(ping)}, shortens ? Haste::at_once : Haste::with_tick);
+  if (shortens) parts_.proposer.on_lease_shortened();
 }
 
 void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel) {

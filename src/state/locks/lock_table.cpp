@@ -378,6 +378,11 @@ void LockTable::touch_holder_of(const Wait& wait) {
     touched_.push_back(hold->holder->key.session);
 }
 
+void LockTable::touch(SessionId session) {
+  touched_.push_back(session);
+  if (const Wait* wait = waits_.find(session)) touch_holder_of(*wait);
+}
+
 std::vector<SessionId> LockTable::take_touched() {
   if (waits_.size() == 0) touched_.clear();
   std::ranges::sort(touched_);

@@ -66,6 +66,7 @@ class LockTable final : public Locks {
   Wait* heir_to(const Stake& hold) const;
   // The sessions whose locks' heirs may have changed since the last call.
   std::vector<SessionId> take_touched();
+  void touch(SessionId session);  // Its lease is shorter, whether it is a holder or an heir.
   // The berths that were granted since the last call, in order, each with its first name.
   std::vector<std::pair<SessionId, Key>> take_new_berths() { return std::exchange(new_berths_, {}); }
   const LockTree& tree() const { return tree_; }

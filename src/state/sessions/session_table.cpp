@@ -163,6 +163,7 @@ void SessionTable::renew(Session& session, ClusterTime now) {
   Session::Progress& progress = change(session);
   progress.deadline = now + lease_length();
   progress.reprieves = {};
+  progress.lengthened = {};
   leases_.splice(leases_.end(), leases_, session.lease);
 }
 
@@ -188,11 +189,21 @@ void SessionTable::begin_term(ClusterTime now) {
   while (next != leases_.end() && (*next)->progress.deadline < least) {
     Session& session = **next++;
     if (session.progress.phase != Phase::open) continue;
-    change(session).deadline = least;
+    Session::Progress& progress = change(session);
+    if (ledger_.format() >= kFormat9) progress.lengthened.value += least - progress.deadline;
+    progress.deadline = least;
     lengthened.splice(lengthened.end(), leases_, session.lease);
   }
   leases_.splice(next, lengthened);
   LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
+}
+
+void SessionTable::shorten_lease(Session& session) {
+  if (session.progress.lengthened.value == ClusterTime{} || planted(Bug::lengthen_silent_lease)) return;
+  Session::Progress& progress = change(session);
+  progress.deadline -= std::exchange(progress.lengthened.value, {});
+  const auto is_no_earlier = [&](const Session* other) { return !by_deadline(other, &session); };
+  leases_.splice(std::ranges::find_if(leases_, is_no_earlier), leases_, session.lease);
 }
 
 void SessionTable::refuse_renewals(Session& session) {
@@ -202,6 +213,7 @@ void SessionTable::refuse_renewals(Session& session) {
 void SessionTable::cut_lease(Session& session, ClusterTime now) {
   LARCH_CHECK(!session.ended());
   refuse_renewals(session);
+  change(session).lengthened = {};
   change(session).deadline = std::min(now + ClusterTime(1), leases_.front()->progress.deadline);
   leases_.splice(leases_.begin(), leases_, session.lease);
 }

@@ -45,9 +45,10 @@ struct alignas(kCacheLineBytes) Session {
     Since<8, std::optional<Caller>> listener;
     Since<8, wire::SignalCounts> signals;
     Since<8, bool> wants_reprieves;
-    Since<8, uint8_t> reprieves;  // Since it was last heard.
+    Since<8, uint8_t> reprieves;       // Since it was last heard.
+    Since<9, ClusterTime> lengthened;  // By new leaders, since then.
     LARCH_FIELDS(phase, deadline, used, confirmed, waiting)
-    LARCH_ADDED_FIELDS(listener, signals, wants_reprieves, reprieves)
+    LARCH_ADDED_FIELDS(listener, signals, wants_reprieves, reprieves, lengthened)
   };
   struct Identity {
     uint64_t digest = 0;  // Of the secret.
@@ -109,6 +110,7 @@ class SessionTable {
   bool reprieve(Session& session, bool has_locks, ClusterTime now);
   // Lengthens the short leases that can still be renewed. Their agents may not have reached the last leader.
   void begin_term(ClusterTime now);
+  void shorten_lease(Session& session);  // To what its last renewal gave it.
   void refuse_renewals(Session& session);
   void cut_lease(Session& session, ClusterTime now);  // It lapses with the next entry.
   void doom(Session& session) { change(session).phase = Phase::doomed; }

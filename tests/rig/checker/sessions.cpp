@@ -77,7 +77,55 @@ void check_connection(const History& history, const Session& session, Verdict& v
   }
 }
 
-// A lease runs only while the cluster does, and a fault may hold the last ping back until it ends.
+// The library may answer a lock call or an unlock by itself.
+bool shows_progress(const Call& call) {
+  return call.ok() && !call.reads() && !call.is("lock") && !call.is("unlock");
+}
+
+// Its only agent names a silent session to the leader, which then takes back what new terms have added. That
+// is sure once that agent has served for a second of one term.
+Time when_named_as_silent(const History& history, const Session& session, Time silent, Time from) {
+  const std::vector<std::string>& agents = session.process->agents;
+  const auto troubles_agent = [&](const Fault& fault) {
+    return fault.agent == agents.front() && fault.period.to >= silent - 2 * kSecond;
+  };
+  if (history.is_upgrade || uses_port(session) || agents.size() != 1 ||
+      std::any_of(history.faults.begin(), history.faults.end(), troubles_agent))
+    return kForever;
+  std::vector<std::pair<Time, Time>> served;
+  for (const Session& other : history.sessions) {
+    if (other.process->agents != agents) continue;
+    for (const Call& call : other.calls) {
+      if (shows_progress(call) && call.start >= from) served.emplace_back(call.start, call.end);
+    }
+  }
+  std::sort(served.begin(), served.end());
+  const auto term_at = [&](Time time) {
+    return std::upper_bound(history.new_terms.begin(), history.new_terms.end(), time);
+  };
+  for (auto first = served.begin(), last = first; last != served.end(); ++last) {
+    if (term_at(first->first) != term_at(last->second)) first = last;
+    if (last->first - kSecond >= first->second) return last->second;
+  }
+  return kForever;
+}
+
+// A lease runs only while the cluster does.
+Time end_of_time_left(const History& history, Time time, const std::vector<Time>& progress,
+                      bool counts_terms) {
+  Time left = kLongestLease;
+  auto term = std::lower_bound(history.new_terms.begin(), history.new_terms.end(), time);
+  for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
+    for (; counts_terms && term != history.new_terms.end() && *term <= *next; ++term)
+      left = std::max(left + (history.is_upgrade ? kStandstillInFormat7 : 0), kLongestFromNewLeader);
+    left -= std::min(*next - time, kTick);
+    time = *next;
+    if (left <= 0) return time;
+  }
+  return kForever;
+}
+
+// A fault may hold the last ping back until it ends.
 Time end_of_lease(const History& history, const Session& session, Time silent,
                   const std::vector<Time>& progress) {
   Time time = silent;
@@ -85,16 +133,10 @@ Time end_of_lease(const History& history, const Session& session, Time silent,
     if (fault.period.from <= silent + kSecond && (uses_port(session) || !freezes_client(fault)))
       time = std::max(time, fault.period.to);
   }
-  Time left = kLongestLease;
-  auto term = std::lower_bound(history.new_terms.begin(), history.new_terms.end(), time);
-  for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
-    for (; term != history.new_terms.end() && *term <= *next; ++term)
-      left = std::max(left + (history.is_upgrade ? kStandstillInFormat7 : 0), kLongestFromNewLeader);
-    left -= std::min(*next - time, kTick);
-    time = *next;
-    if (left <= 0) return time;
-  }
-  return kForever;
+  const Time plain = end_of_time_left(history, time, progress, /*counts_terms=*/false);
+  const Time lengthened = end_of_time_left(history, time, progress, /*counts_terms=*/true);
+  return plain == lengthened ? plain
+                             : std::min(lengthened, when_named_as_silent(history, session, silent, plain));
 }
 
 bool surely_holds_lock(const Session& session, Period pause) {
@@ -222,8 +264,7 @@ std::vector<Time> progress_of(const History& history) {
   std::vector<Time> progress;
   for (const Session& session : history.sessions) {
     for (const Call& call : session.calls) {
-      // The library may answer a lock call or an unlock by itself.
-      if (call.ok() && !call.reads() && !call.is("lock") && !call.is("unlock")) progress.push_back(call.end);
+      if (shows_progress(call)) progress.push_back(call.end);
     }
   }
   std::sort(progress.begin(), progress.end());

@@ -59,6 +59,17 @@ TEST_P(Leases, AnElectionEverySixSecondsNeitherSavesADeadHolderNorEndsALiveOne) 
   EXPECT_EQ(call(open(1), lock_now(Key::of("P", 2))).status, Status::lock_timeout);
 }
 
+TEST_P(Leases, NoRunOfHandOversSavesADeadHolderWhoseAgentLives) {
+  begin();
+  Caller& dead = open(0);
+  ASSERT_TRUE(call(dead, lock_now(patient)).ok());
+  world().clients().back().kill();
+  for (const Time end = now() + 11s; now() < end; run(timeline().random().between(100ms, 500ms)))
+    world().admin().give({"transfer", follower().id().value});
+  EXPECT_EQ(tally("sessions expired"), 1);
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 5s));
+}
+
 TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
   begin();
   Caller& distant = open(0);

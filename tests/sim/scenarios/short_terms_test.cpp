@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ShortTerms, some_seeds());
 using VeryShortTerms = ShortTerms;
 INSTANTIATE_TEST_SUITE_P(Seeds, VeryShortTerms, one_seed());
 
-TEST_P(ShortTerms, ADeadHoldersLockEndsFiveSecondsAfterThemThoughWaitsTimeOutMeanwhile) {
+TEST_P(ShortTerms, IfItsAgentHasDiedTooItEndsFiveSecondsAfterThemThoughWaitsTimeOutMeanwhile) {
   hold_chart();
   agent(1).kill();
   const Pending waiter = start(open(0), Lock{{chart}, LockMode::exclusive, 15s});
@@ -47,6 +47,44 @@ TEST_P(ShortTerms, ADeadHoldersLockEndsFiveSecondsAfterThemThoughWaitsTimeOutMea
   EXPECT_EQ(tally("sessions expired"), 0);
   run(400ms);
   EXPECT_EQ(tally("sessions expired"), 1);
+}
+
+TEST_P(ShortTerms, ADeadOrFrozenHoldersLockEndsAfterTenSecondsOfThemIfItsAgentLives) {
+  begin();
+  // The last is too new to have been in any ping.
+  for (int holder = 0; holder < 3; ++holder) {
+    ASSERT_TRUE(call(open(1), lock_now(chart.child(holder))).ok());
+    if (holder < 2) run(1500ms);
+    holder == 0 ? world().clients().back().pause() : world().clients().back().kill();
+  }
+  crash_leaders(19, 700ms, 500ms);
+  EXPECT_EQ(tally("sessions expired"), 3) << "a silent holder kept its lock";
+  world().clients().front().kill();
+  run(5s);
+}
+
+TEST_P(ShortTerms, AnAgentDoesNotSpeakForAHolderThatHasMovedToAFarOne) {
+  sim::Setup setup = quiet();
+  setup.clients_know_two_agents = true;
+  begin(setup);
+  ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
+  move_away(1);
+  agent(0).pause();
+  run(4s);
+  agent(0).resume();
+  run(3s);
+  world().network().cut(world().clients().back(), agent(0));
+  crash_leaders(200, 120ms, 500ms);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  run(15s);
+}
+
+TEST_P(VeryShortTerms, ADeadHoldersLockEndsThoughEachIsUnderATickLongAndNobodyCalls) {
+  hold_chart();
+  world().clients().back().kill();
+  crash_leaders(1500, 40ms, 0s);
+  EXPECT_EQ(tally("sessions expired"), 1);
+  run(15s);
 }
 
 TEST_P(ShortTerms, AnOperatorCanEndItMeanwhile) {
