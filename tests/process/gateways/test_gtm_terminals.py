@@ -321,7 +321,7 @@ def test_what_was_held_for_the_principal_device_has_left_before_the_commit_does(
     m.run("set ^A=0")
     with outage(cluster):
         m.start('tstart  write "order",! set ^SENT=1 tcommit')
-        assert m.result() == "order"
+        assert m.result(within=30) == "order"  # Any hold ends after a minute.
 
 
 def test_a_stop_in_a_slow_commit_keeps_what_was_written_to_a_terminal(cluster, gtm, other):
