@@ -42,13 +42,16 @@ std::string form_clone(const CloneArguments& arguments, const config::Config& co
         "a server's folder has only its latest state; for an earlier one, name the backups");
   const recovery::ClonedServer cloned = recovery::clone_server(arguments.folder, config);
   print(cloned.rights);
+  for (const std::string& reference : cloned.unconfirmed) fmt::print("unconfirmed: {}\n", reference);
   return fmt::format(
       "server {} of cluster {} through entry {}, made at {}{}", cloned.source.server.value,
       cloned.source.cluster, cloned.last.value,
       cloned.time ? admin::format_time(*cloned.time) : "an unknown time",
-      cloned.left_out == 0
+      cloned.unconfirmed.empty()
           ? ""
-          : fmt::format(". It lacks {} more that the server didn't know to be committed", cloned.left_out));
+          : fmt::format(". It has changes to {}{} nodes that the server didn't know to be committed",
+                        cloned.unconfirmed.size() == recovery::ClonedServer::kMostNamed ? "at least " : "",
+                        cloned.unconfirmed.size()));
 }
 
 void clone(const CloneArguments& arguments) {

@@ -82,6 +82,8 @@ Borrowed try_to_borrow(const Path& folder, const Path& scratch) {
   borrowed.committed =
       std::max(stored, !entry.empty() && entry.front().id() == noted ? noted.index : Index());
   borrowed.last = std::max(stored, recovered.last());
+  if (recovered.deposits.last.escrow.term >= consensus::Listed::in(recovered, 0, {}).last.term)
+    borrowed.deposits = std::move(recovered.deposits.kept);
   LARCH_CHECK(borrowed.committed <= borrowed.last);
   return borrowed;
 }

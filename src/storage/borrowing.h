@@ -14,6 +14,7 @@ struct Borrowed {
   std::unique_ptr<Log> log;
   Index committed;  // As far as the server knew.
   Index last;
+  std::vector<consensus::Deposit> deposits;  // Those that the log may lack.
 };
 
 // It changes nothing in `folder`, whose server may be running. `scratch` is a folder that it may make and

@@ -12,10 +12,12 @@
 #include "net/descriptor.h"
 #include "net/tls/authority.h"
 #include "recovery/log/replay.h"
+#include "server/escrow/escrow_keeper.h"
 #include "state/ledger.h"
 #include "state/restore.h"
 #include "storage/borrowing.h"
 #include "storage/files/encrypted_disk.h"
+#include "tree/zwr.h"
 
 namespace larch::recovery {
 namespace {
@@ -119,17 +121,34 @@ ClonedServer clone_server(const storage::Path& folder, const config::Config& con
   {
     storage::RocksStore store(borrowed.store, options);
     Replay replay(store, Replay::Log::servers);
-    for (Index next = store.bookmark().index + 1; next <= borrowed.committed;) {
-      std::vector<consensus::Entry> entries = borrowed.log->read(next, borrowed.committed);
-      LARCH_CHECK(!entries.empty() && entries.front().index == next);
-      next = entries.back().index + 1;
-      for (consensus::Entry& entry : entries) replay.add(std::move(entry));
+    const auto replay_through = [&](Index last) {
+      for (Index next = replay.position().index + 1; next <= last;) {
+        std::vector<consensus::Entry> entries = borrowed.log->read(next, last);
+        LARCH_CHECK(!entries.empty() && entries.front().index == next);
+        next = entries.back().index + 1;
+        for (consensus::Entry& entry : entries) replay.add(std::move(entry));
+      }
+      replay.finish();
+    };
+    replay_through(borrowed.committed);
+    // The last acknowledged writes are among these, and a chart must not lack them.
+    replay.machine().record_changes([&](feed::Batch&& batch) {
+      batch.for_each_piece([&](const feed::Piece& piece) {
+        feed::for_each<feed::NodeChange>(piece.changes, [&](const feed::NodeChange& change) {
+          if (cloned.unconfirmed.size() < ClonedServer::kMostNamed)
+            cloned.unconfirmed.insert(format_reference(Key{std::string(change.key)}));
+        });
+      });
+    });
+    replay_through(borrowed.last);
+    if (!borrowed.deposits.empty()) {
+      replay.add({replay.position().index + 1, replay.position().term + 1,
+                  server::recovery_of_deposits({}).join(borrowed.deposits)});
+      replay.finish();
     }
-    replay.finish();
     cloned.rights = found_anew(store, config, cloned.source.cluster);
   }
-  cloned.last = borrowed.committed;
-  cloned.left_out = borrowed.last - borrowed.committed;
+  cloned.last = borrowed.last;
   const auto last = fingerprint_at(cloned.last, [&](Index index) -> std::optional<consensus::Entry> {
     std::vector<consensus::Entry> entries = borrowed.log->read(index, index);
     return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));

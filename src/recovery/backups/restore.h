@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "config/config.h"
@@ -20,10 +22,13 @@ KeptRights restore_server(const Archive& archive, const Point& point, const conf
 KeptRights clone_backup(const Archive& archive, const Point& point, const config::Config& config);
 
 struct ClonedServer {
+  static constexpr size_t kMostNamed = 1000;
+
   storage::Identity source;
   Index last;
   std::optional<state::WallTime> time;  // Of that entry.
-  uint64_t left_out = 0;                // Later entries, which the server didn't know to be committed.
+  std::set<std::string>
+      unconfirmed;  // What was changed by calls that the server didn't know to be committed.
   KeptRights rights;
 };
 // That server may be running, and shares the tables too.

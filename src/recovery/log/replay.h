@@ -27,6 +27,7 @@ class Replay {
   void run_to(const Archive& archive, const Point& point);
 
   state::Machine& machine() { return machine_; }
+  const consensus::SnapshotPosition& position() const { return applier_.position(); }
   uint64_t epoch() const { return applier_.position().membership.epochs.current().number; }
 
  private:

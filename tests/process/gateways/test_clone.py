@@ -102,7 +102,7 @@ def test_a_clone_of_a_backup_says_when_that_began(cluster, clone, folder):
         copy.client("set", "^A", "later")
 
 
-def test_what_the_server_did_not_know_to_be_committed_is_left_out(cluster, clone):
+def test_what_the_server_did_not_know_to_be_committed_is_there_and_is_counted(cluster, clone):
     cluster.client("set", "^A", "committed")
     settled(cluster)
     leader = cluster.leader()
@@ -121,7 +121,7 @@ def test_what_the_server_did_not_know_to_be_committed_is_left_out(cluster, clone
         shell.communicate()
         for server in cluster.servers.values():
             server.resume()
-    assert copy.client("get", "^A") == "committed" and "It lacks" in copy.note()
+    assert copy.client("get", "^A") == "never confirmed" and "changes to 1 nodes" in copy.note()
 
 
 def test_a_refusal_names_its_cause_and_leaves_nothing(cluster, folder):
