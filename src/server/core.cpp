@@ -519,7 +519,12 @@ Instant Core::poll(Instant now) {
   follow_raft(now);
   if (std::vector<wire::Epoch> misses = relay_.take_misses(); !misses.empty())
     peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
-  if (leader_ && leader_->ready()) expel(now, gatekeeper_.proclaim_rights());
+  if (leader_ && leader_->ready()) {
+    const std::vector<state::SetRights> lost = gatekeeper_.take_lost_limits();
+    for (const state::SetRights& limit : lost) leader_->order(now, {{}, state::Note{limit}});
+    if (!lost.empty()) wake = now;
+    expel(now, gatekeeper_.proclaim_rights(lost));
+  }
   gatekeeper_.poll(now);
   wake = std::min(wake, admin_.poll(now, leader_.get()));
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)

@@ -163,7 +163,8 @@ struct RightsInForce {
   Term term;
   uint64_t changes = 0;  // Agents' too.
   std::vector<Duty> operators;
-  LARCH_OPEN_FIELDS(term, changes, operators)
+  std::vector<Duty> agents;  // From format 9, so that no promotion gives a right back.
+  LARCH_OPEN_FIELDS(term, changes, operators, agents)
 
   std::pair<Term, uint64_t> version() const { return {term, changes}; }
 };

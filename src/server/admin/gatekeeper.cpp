@@ -11,6 +11,7 @@ namespace larch::server {
 namespace {
 
 constexpr std::string_view kOperators = "admin";  // Their certificates' names start so.
+constexpr size_t kMostBytesOfRights = 512 << 10;  // They are in every hello.
 constexpr uint64_t kFormedEmpty = 1;
 constexpr Duration kMemory = 3s;      // Of a foreign server.
 constexpr Duration kRightsHold = 3s;  // Through a failover.
@@ -58,11 +59,47 @@ std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> stan
   return ended;
 }
 
-std::vector<Path> Gatekeeper::proclaim_rights() {
-  wire::RightsInForce rights{raft_.term(), standing_->rights_changes};
+bool Gatekeeper::begins_epoch() const {
+  return raft_.is_leader() && in_force_.term < raft_.membership().epochs.current().term;
+}
+
+std::vector<state::SetRights> Gatekeeper::take_lost_limits() {
+  if (!begins_epoch()) return {};
+  const wire::RightsInForce told = std::exchange(by_tiebreaker_, {});
+  state::RightsByName narrowed = *standing_->rights;
+  for (const wire::RightsInForce* heard : {&told, &std::as_const(in_force_)}) {
+    if (heard->changes <= standing_->rights_changes) continue;
+    for (const auto* list : {&heard->operators, &heard->agents}) {
+      for (const auto& [name, text] : *list) {
+        if (!narrowed.contains(name) && narrowed.size() >= state::SetRights::kMostCertificates) continue;
+        std::string& own = narrowed.try_emplace(name, state::kAtMost).first->second;
+        const size_t mark = own.starts_with(state::kAtMost) ? state::kAtMost.size() : 0;
+        if (own != text) own = own.substr(0, mark) + Rights::common_to(own.substr(mark), text);
+      }
+    }
+  }
+  std::vector<state::SetRights> changes;
+  for (const auto& [name, text] : narrowed) {
+    const auto before = standing_->rights->find(name);
+    if (before != standing_->rights->end() ? text != before->second : text != state::kAtMost)
+      changes.push_back({name, text});
+  }
+  return changes;
+}
+
+std::vector<Path> Gatekeeper::proclaim_rights(const std::vector<state::SetRights>& logged) {
+  wire::RightsInForce rights{raft_.term(), standing_->rights_changes + logged.size()};
   if (rights.version() <= in_force_.version()) return {};
-  for (const auto& [name, text] : *standing_->rights) {
-    if (name.starts_with(kOperators)) rights.operators.push_back({name, text});
+  state::RightsByName all = *standing_->rights;
+  for (const state::SetRights& change : logged) all[change.certificate] = change.rights;
+  size_t bytes = 0;
+  for (const auto& [name, text] : all) {
+    if (name.starts_with(kOperators)) {
+      rights.operators.push_back({name, text});
+    } else if (raft_.membership().format >= state::kFormat9) {
+      bytes += name.size() + text.size();
+      if (bytes <= kMostBytesOfRights) rights.agents.push_back({name, text});
+    }
   }
   return adopt(std::move(rights));
 }
@@ -140,7 +177,16 @@ state::RightsByName Gatekeeper::list_rights(const std::string& after, size_t mos
 
 std::vector<Path> Gatekeeper::heed(ServerId id) {
   const auto told = unheeded_.find(id);
-  if (told == unheeded_.end() || !has_a_say(role_of(id))) return {};
+  if (told == unheeded_.end()) return {};
+  // An operator has just relied on the tiebreaker, which may alone know what was withdrawn. It can give
+  // nothing, and revoke no member.
+  if (raft_.membership().is_tiebreaker(id) && begins_epoch()) {
+    wire::PeerHello hello = std::move(unheeded_.extract(told).mapped());
+    by_tiebreaker_ = std::move(hello.rights);
+    std::erase_if(hello.revoked, [this](const std::string& name) { return is_member(server_named(name)); });
+    return revoke({hello.revoked.begin(), hello.revoked.end()});
+  }
+  if (!has_a_say(role_of(id))) return {};
   wire::PeerHello hello = std::move(unheeded_.extract(told).mapped());
   std::vector<Path> ended = revoke({hello.revoked.begin(), hello.revoked.end()});
   std::ranges::copy(adopt(std::move(hello.rights)), std::back_inserter(ended));

@@ -33,8 +33,10 @@ class Gatekeeper {
   void on_hello(const wire::PeerHello& hello);
   // Like update(), for what that server has told, once it is known to be a member.
   std::vector<Path> heed(ServerId id);
-  // On a leader whose store has all of earlier terms.
-  std::vector<Path> proclaim_rights();
+  // On a leader whose store has all of earlier terms: what others have heard was withdrawn, and its history
+  // has lost. It must log those, and then proclaim them.
+  std::vector<state::SetRights> take_lost_limits();
+  std::vector<Path> proclaim_rights(const std::vector<state::SetRights>& logged);
   void poll(Instant now);
   // False once it has gone too long without a leader's word. It then serves only what a rescue needs.
   bool knows_operators_rights(Instant now) const { return now < rights_hold_until_; }
@@ -82,6 +84,7 @@ class Gatekeeper {
   };
 
   void admit(Path path, Holder holder, const std::string& issued_rights);
+  bool begins_epoch() const;
   std::vector<Path> adopt(wire::RightsInForce rights);
   const std::string* given_to(const std::string& certificate) const;  // Null if it has what it was made with.
   std::string rights_for(const Holder& holder) const;
@@ -96,6 +99,7 @@ class Gatekeeper {
   std::set<std::string> revoked_;  // By the standing, or on a member's word.
   wire::RevokedServers revoked_servers_;
   wire::RightsInForce in_force_ = host_.kept_rights();
+  wire::RightsInForce by_tiebreaker_;  // As an epoch begins.
   Instant rights_hold_until_ = Instant::min();
   std::map<ServerId, wire::PeerHello> unheeded_;
   std::map<ServerId, std::set<uint64_t>> passwords_shown_;

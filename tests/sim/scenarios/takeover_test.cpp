@@ -148,6 +148,25 @@ TEST_P(Takeover, AgentsStayWithThePromotedSiteThoughTheOldOneReachesALaterTerm) 
   EXPECT_TRUE(succeeds(writer));
 }
 
+TEST_P(Takeover, NoRightThatWasWithdrawnComesBack) {
+  begin(laid_out("vvv|rr|t"));
+  if (GetParam() % 2 == 0) {
+    ASSERT_TRUE(obeys({.verb = "rights_set", .subject = 0, .rights = "read ^R write ^W"}));
+  }
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  split_servers();
+  ASSERT_TRUE(obeys({.verb = "rights_set", .subject = 0, .rights = "read ^R"}));
+  run(1s);
+  lose("main");
+  ASSERT_TRUE(promote());
+  Writer& limited = add_writer(0);
+  write(limited);
+  EXPECT_FALSE(succeeds(limited, 20s));
+  EXPECT_EQ(limited.last, Status::denied);
+  EXPECT_TRUE(writes(1));
+}
+
 TEST_P(Takeover, ASiteThatEveryCommitNeededLosesNoWrite) {
   begin_busy("vvv|vv|t");
   if (GetParam() % 2 == 0) {  // The main site elects again, unheard by the second.
