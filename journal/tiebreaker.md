@@ -37,7 +37,7 @@ fence.
 
 The cost: with the standby dead, a reboot of the tiebreaker stops the main site until the last resort. No disk can show
 that it wasn't fenced and then put back. Dropping a silent standby from the grantors after 30 s would avoid it, but then a
-standby that was cut off for a minute before a fire couldn't be promoted. So `larch status` advises removing it. A promoted
+standby that was cut off for a minute before a fire couldn't be promoted. That was [later accepted](bugs/tiebreaker-reboot-stops-sound-site.md). A promoted
 site does drop the old one, which has missed the promotion anyway.
 
 ## Changing the grantors

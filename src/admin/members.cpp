@@ -100,7 +100,7 @@ ServerId best_successor(const ClusterStatus& status) {
 }  // namespace
 
 consensus::Place add_member(Client& client, const wire::ServerAddress& server, const consensus::Place& place,
-                            Duration patience) {
+                            Duration patience, ServerId replaced) {
   const ServerStatus newcomer = await_start(client, server);
   const consensus::Member* was = newcomer.membership.find(server.id);
   if (place.role == consensus::Role::tiebreaker && was != nullptr && was->role != place.role)
@@ -111,7 +111,8 @@ consensus::Place add_member(Client& client, const wire::ServerAddress& server, c
                      nlohmann::json{{"id", server.id.value},
                                     {"address", server.address},
                                     {"role", name_of(place.role)},
-                                    {"site", place.site}}
+                                    {"site", place.site},
+                                    {"replaces", replaced.value}}
                          .dump(),
                      patience);
   const ClusterStatus status = status_with_leader(client);

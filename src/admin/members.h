@@ -9,7 +9,7 @@ namespace larch::admin {
 // The server must be running, on an empty folder. It copies the data as a learner, and then takes its place.
 // One that is a member already keeps its own, which is returned.
 consensus::Place add_member(Client& client, const wire::ServerAddress& server, const consensus::Place& place,
-                            Duration patience);
+                            Duration patience, ServerId replaced = {});
 // An empty role or site stays as it is.
 void set_members(Client& client, const std::vector<uint64_t>& ids, const std::string& role,
                  const std::string& site, Duration patience);

@@ -214,7 +214,8 @@ std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& clus
   if (tiebreaker->grantors.empty() || !std::ranges::all_of(best.grantors, are_blocked) ||
       (knows_better && !std::ranges::all_of(tiebreaker->grantors, are_blocked))) {
     return name +
-           " says that a leader could serve without it and these servers. They were removed, or had "
+           " says that a leader could serve without it and these servers. They were removed, were silent for "
+           "long, or had "
            "yet to catch up";
   }
   // Half of the site is enough to store a change of grantors.

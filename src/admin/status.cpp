@@ -160,12 +160,28 @@ std::string warning_of_grantors(const ClusterStatus& cluster) {
         "or use `larch member replace`.\n",
         all.front().tiebreaker.value);
   }
+  if (all.front() != grantors_of(cluster.find(cluster.leader)->membership, all.front().tiebreaker))
+    return "A site is not sound, and only the last resort can promote it until it is back.\n";
   if (all.front().reached_by_sites(1, is_sound) == 1) return "";
   return fmt::format(
-      "A site is not sound, so the cluster stops if the tiebreaker, server {}, does. Bring that site back, "
-      "or "
-      "if it will be away for long, remove its servers.\n",
+      "A site is not sound, so the cluster stops if the tiebreaker, server {}, does. Bring that site back.\n",
       all.front().tiebreaker.value);
+}
+
+// Whether the leader would keep its site lease without any one server.
+bool can_spare_a_grantor(const ClusterStatus& cluster) {
+  const auto grants_without = [&](const consensus::Grantors& grantors, ServerId lost) {
+    const auto is_left = [&](ServerId id) {
+      return id != lost && cluster.find(id) != nullptr && cluster.find(id)->sound;
+    };
+    return is_left(grantors.tiebreaker) || grantors.reached_by_sites(1, is_left) == 1;
+  };
+  return std::ranges::all_of(
+      cluster.find(cluster.leader)->grantors, [&](const consensus::Grantors& grantors) {
+        return !grantors.tiebreaker || std::ranges::all_of(cluster.servers, [&](const ServerStatus& server) {
+          return grants_without(grantors, server.id);
+        });
+      });
 }
 
 // The leader takes a moment to make them follow the members.
@@ -286,7 +302,8 @@ size_t ClusterStatus::verified_voters() const {
 }
 
 bool ClusterStatus::whole(bool with_replicas) const {
-  if (!leader || (with_replicas && !has_settled_grantors(*find(leader)))) return false;
+  if (!leader || !can_spare_a_grantor(*this) || (with_replicas && !has_settled_grantors(*find(leader))))
+    return false;
   return std::ranges::all_of(servers, [&](const ServerStatus& server) {
     const bool counts = server.voter.value_or(false) || (with_replicas && server.place);
     return !counts || (server.sound && !server.suspended && server.lag < kSmallLag);

@@ -70,8 +70,8 @@ struct ClusterStatus {
   size_t verified_voters() const;
   size_t sound_voters() const;
 
-  // There is a leader, and every voter has its vote, and is sound and close behind it.
-  // The replicas come with the tiebreaker.
+  // There is a leader, and every voter has its vote, and is sound and close behind it. The site lease can
+  // spare a server. The replicas come with the tiebreaker.
   bool whole(bool with_replicas = false) const;
 
   std::optional<std::chrono::seconds> backed_up() const;  // When the last finished backup began.

@@ -133,8 +133,8 @@ void add_member(Invocation& run) {
   consensus::Place place = server.place;
   if (!run.arguments.role.empty()) place.role = consensus::role_named(run.arguments.role);
   if (!run.arguments.site.empty()) place.site = consensus::checked_site(run.arguments.site);
-  print_place(server.id,
-              admin::add_member(run.client, {server.id, server.address}, place, run.arguments.span()));
+  print_place(server.id, admin::add_member(run.client, {server.id, server.address}, place,
+                                           run.arguments.span(), ServerId{run.arguments.id}));
 }
 
 void set_members(Invocation& run) {

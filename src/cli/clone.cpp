@@ -42,7 +42,7 @@ std::string form_clone(const CloneArguments& arguments, const config::Config& co
         "a server's folder has only its latest state; for an earlier one, name the backups");
   const recovery::ClonedServer cloned = recovery::clone_server(arguments.folder, config);
   print(cloned.rights);
-  for (const std::string& reference : cloned.unconfirmed) fmt::print("unconfirmed: {}\n", reference);
+  for (const std::string& reference : cloned.unconfirmed) fmt::print(stderr, "unconfirmed: {}\n", reference);
   return fmt::format(
       "server {} of cluster {} through entry {}, made at {}{}", cloned.source.server.value,
       cloned.source.cluster, cloned.last.value,

@@ -86,7 +86,8 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
            ? !admits(message.from, progress.admission)
            : progress.voucher_entry && !admits(message.from, {term(), progress.voucher_entry}))) {
     // It has restarted, perhaps with another disk, or must be admitted again.
-    progress = Progress{.next = progress.next, .probing = true};
+    const Instant granted = progress.grant.is_sure ? progress.grant.from : kLongAgo;
+    progress = Progress{.next = progress.next, .probing = true, .forerunner_granted = granted};
     if (std::ranges::count(leader->escrow.keepers, message.from) > 0) close_escrow(*leader);
   }
   progress.nonce = message.nonce;

@@ -87,6 +87,7 @@ Change RaftImpl::remove_member(ServerId id) {
   if (rest.leaving->role == Role::arbiter && is_sound(*leader, id) &&
       !are_sound(Enough::to_store, *leader, rest))
     return Change::unsafe;
+  if (!would_be_granted(*leader, rest)) return Change::ungranted;
   if (!leader->transfer && could_go_on_with(*leader, rest)) change_to(*leader, rest);
   return Change::pending;
 }
@@ -110,6 +111,10 @@ Change RaftImpl::rearrange(const Membership& wanted) {
   };
   if (!could_go_on_with(*leader, goal_of(wanted)) || std::ranges::any_of(wanted.members, would_hold_it_up))
     return Change::unsafe;
+  if (!would_be_granted(*leader, wanted)) return Change::ungranted;
+  if (goal_of(wanted).members != goal_of(current).members && has_room_to_grow(current) &&
+      !has_room_to_grow(goal_of(wanted)))
+    return Change::cramped;
   change_to(*leader, wanted);
   return Change::pending;
 }
@@ -160,9 +165,10 @@ void RaftImpl::finish_changes(Leader& leader) {
     if (next->is_suspended && next->role != Role::replica) leader.steady_from = now_;  // That is its purpose.
     return;
   }
-  // Among an odd number of votes the mark would gain nothing. Among four, only two might know that a process
+  // Among three votes the mark only spares a suspended server. Among four, only two might know that a process
   // is barred, so that process and one lost disk could help to elect a leader that lacks writes.
-  if (current.is_steady || current.voters() != 2 || !due(leader.steady_from)) return;
+  const bool gains = current.voters() == 2 || (current.voters() == 3 && current.has_suspended_voter());
+  if (current.is_steady || !gains || !due(leader.steady_from)) return;
   Membership next = current;
   next.is_steady = true;
   append({}, std::move(next));
@@ -219,6 +225,17 @@ void RaftImpl::replace_dead_voter(const Leader& leader) {
     return member.role == Role::voter && !member.is_seated() &&
            last_sign_of(leader, member.id) > now_ - options_.replacement;
   };
+  const auto is_alive = [&](const Member& member) {
+    return member.voter && last_sign_of(leader, member.id) > now_ - options_.replacement;
+  };
+  // Then the spare's vote would be one too many, once the dead server is removed.
+  const auto has_been_replaced = [&](const Member& dead) {
+    const auto alive = std::ranges::count_if(current.members, is_alive);
+    return alive % 2 == 1 && goal_of(current).voters() == static_cast<size_t>(alive) + 1 &&
+           std::ranges::count_if(current.members, [&](const Member& member) {
+             return is_alive(member) && member.site == dead.site;
+           }) >= 2;
+  };
   for (const Member& heir : current.members) {
     if (heir.role != Role::replica || heir.is_new || heir.is_seated()) continue;
     const auto dead = std::ranges::find_if(current.members, [&](const Member& member) {
@@ -226,7 +243,7 @@ void RaftImpl::replace_dead_voter(const Leader& leader) {
              last_sign_of(leader, member.id) <= now_ - options_.replacement;
     });
     if (dead == current.members.end() || heir.id == self_ || !is_sound(leader, heir.id) ||
-        std::ranges::any_of(current.members, is_coming))
+        std::ranges::any_of(current.members, is_coming) || has_been_replaced(*dead))
       continue;
     const Membership wanted = with_place(with_place(current, dead->id, {Role::replica, dead->site}), heir.id,
                                          {Role::voter, heir.site});

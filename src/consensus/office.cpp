@@ -37,15 +37,16 @@ bool RaftImpl::are_sound(Enough enough, const Leader& leader, const Membership& 
   });
 }
 
-bool RaftImpl::has_room_to_grow() const {
+bool RaftImpl::has_room_to_grow(const Membership& membership) const {
   const bool any_short =
       short_of_space_ || std::ranges::any_of(leading()->followers, [&](const auto& follower) {
-        return follower.second.short_of_space && log_.membership().is_voter(follower.first);
+        return follower.second.short_of_space && membership.is_voter(follower.first);
       });
-  return !any_short ||
-         reached(Enough::to_commit, *leading(), false, !short_of_space_, [&](const Progress& progress) {
-           return !progress.short_of_space && progress.last_reply > now_ - options_.vote_window;
-         });
+  return !any_short || are_enough(Enough::to_commit, membership, [&](const Member& member) {
+    if (member.id == self_) return !short_of_space_;
+    const Progress& progress = leading()->followers.at(member.id);
+    return !progress.short_of_space && progress.last_reply > now_ - options_.vote_window;
+  });
 }
 
 bool RaftImpl::can_take_over(ServerId id, const Progress& progress) const {
@@ -70,8 +71,10 @@ bool RaftImpl::is_fit_to_lead(ServerId id) const {
       -reached(Enough::to_commit, *leading(), Duration{}, Duration{},
                [this](const Progress& progress) { return -progress.answers.unless_hung(now_); });
   const Progress& progress = leading()->followers.at(id);
+  const Member* own = log_.membership().find(self_);
+  const bool must_leave = own != nullptr && own->role == Role::replica;
   return can_take_over(id, progress) && progress.store == StoreHealth::sound &&
-         (short_of_space_ || !progress.short_of_space) &&
+         (short_of_space_ || !progress.short_of_space || must_leave) &&
          progress.answers.unless_hung(now_) < std::max(options_.lease, 2 * usual);
 }
 
@@ -145,8 +148,11 @@ bool RaftImpl::is_too_far_to_lead(Leader& leader) {
     return false;
   }
   leader.lease_missed_since = std::min(leader.lease_missed_since, now_);
-  if (!due(leader.lease_missed_since + options_.lease_patience * (1U << 2 * leaseless_terms_))) return false;
-  leaseless_terms_ = std::min(leaseless_terms_ + 1, kMostLeaselessTerms);
+  // Another voter may reach a second place at any moment, however long none has.
+  const bool waits = !has_site_lease(leader, now_);
+  const unsigned terms = waits ? std::min(leaseless_terms_, 1U) : leaseless_terms_;
+  if (!due(leader.lease_missed_since + options_.lease_patience * (1U << 2 * terms))) return false;
+  leaseless_terms_ = std::min(terms + 1, waits ? 1 : kMostLeaselessTerms);
   gave_way_at_ = now_;
   return true;
 }

@@ -31,7 +31,7 @@ void Raft::set_room_for_held_log(size_t bytes) { impl_->set_room_for_held_log(by
 void Raft::note_resting(Instant now, ServerId id) { impl_->note_resting(now, id); }
 void Raft::set_short_of_space(bool is_short) { impl_->set_short_of_space(is_short); }
 
-bool Raft::has_room_to_grow() const { return impl_->has_room_to_grow(); }
+bool Raft::has_room_to_grow() const { return impl_->has_room_to_grow(membership()); }
 
 void Raft::set_applied(Index index) { impl_->set_applied(index); }
 

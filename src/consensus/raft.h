@@ -39,8 +39,9 @@ struct Effects {
 };
 
 // ok: in effect and committed. pending: ask again. refused: it would break a limit, or names no voter.
-// unsafe: too few sound voters would remain.
-enum class Change { ok, pending, not_leader, refused, unsafe };
+// unsafe: too few sound voters would remain. ungranted: no site lease would be left. cramped: commits would
+// need a disk that is short of space.
+enum class Change { ok, pending, not_leader, refused, unsafe, ungranted, cramped };
 
 // What a server's advice comes to, for the tools.
 enum class Remedy : uint8_t { none, second_site, forcing, promotion, end_of_move };

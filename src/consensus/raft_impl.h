@@ -56,6 +56,7 @@ struct Progress {
   Nonce nonce;  // All above and below is about this start of the follower.
   Instant first_heard = kNever;
   Grant grant;
+  Instant forerunner_granted = kLongAgo;  // The last sure grant of the start before.
   bool ran_since_serving = false;
   bool is_tiebreaker = false;
   bool verified = false;
@@ -194,7 +195,7 @@ class RaftImpl {
   std::optional<Successor> preferred_successor() const;
   void hasten_commits(ServerId id, Instant until);
   bool is_fit_to_lead(ServerId id) const;
-  bool has_room_to_grow() const;
+  bool has_room_to_grow(const Membership& membership) const;
   std::optional<Successor> readiest_successor(StoreHealth at_worst) const;
 
   // escrow.cpp
@@ -294,7 +295,9 @@ class RaftImpl {
   Instant site_lease_until(const Leader& leader) const;
   bool has_site_lease(const Leader& leader, Instant now) const { return now < site_lease_until(leader); }
   bool may_vouch_for(const Leader& leader, ServerId id) const;
-  Grantors wanted_grantors(const Leader& leader) const;
+  bool has_left(const Leader& leader, const std::vector<ServerId>& site) const;
+  Grantors wanted_grantors(const Leader& leader, const Membership& membership) const;
+  bool would_be_granted(const Leader& leader, const Membership& next) const;
   bool change_grantors(Leader& leader);
   Index held_as_promotions_expect(const Leader& leader) const;
   void tell_tiebreaker(const Leader& leader, ServerId id, Progress& progress);
@@ -446,7 +449,7 @@ class RaftImpl {
   Instant stand_at_;
   std::optional<Tally> poll_;  // For the next term. An election for this one may still be open.
   unsigned failed_elections_ = 0;
-  unsigned leaseless_terms_ = 0;  // In a row, that this server gave up.
+  unsigned leaseless_terms_ = 0;  // In a row, that this server gave up for its distance from a quorum.
   Instant gave_way_at_ = kLongAgo;
   Instant tries_the_silent_from_ = kLongAgo;
 

@@ -13,8 +13,9 @@
 //    granted a lease since it started. Heirs are fenced first, so no forgotten fence is missed that way.
 // 4. Grantors change in two entries. The former ones are needed too until they have stored the first, so a
 //    promotion that goes by them hears of the change.
-// 5. Without grantors, a promotion fences the old site's servers, or finds them off. So a leader needs a
-//    server that has run ever since a leader served, or else one answer from half of every standby.
+// 5. The last resort fences the old site's servers, or finds them off. So a leader needs a server that has
+// run
+//    ever since a leader served, or else one answer from the tiebreaker, or from half of every standby.
 // 6. Before the last resort drops the grantors, every third place that answers withdraws its word.
 namespace larch::consensus {
 
@@ -56,7 +57,10 @@ bool RaftImpl::missed_no_last_resort(const Leader& leader) const {
     const Progress& progress = leader.followers.at(id);
     return progress.nonce && !progress.grant.has_lost_data ? progress.first_heard : kLongAgo;
   };
+  const ServerId tiebreaker = log_.membership().grantors.value.tiebreaker;
   return standbys_of(log_.membership(), self_).reached_by_sites(kNever, first_heard) != kLongAgo ||
+         tiebreaker == self_ ||
+         (leader.followers.contains(tiebreaker) && first_heard(tiebreaker) != kLongAgo) ||
          planted(Bug::restart_without_standby);
 }
 
@@ -64,7 +68,7 @@ void RaftImpl::extend_site_lease(Leader& leader) {
   const Membership& membership = log_.membership();
   const Instant from = std::min(granted_by(membership.grantors.value, leader),
                                 granted_by(membership.former_grantors.value, leader));
-  if (from == kNever && !missed_no_last_resort(leader)) return;
+  if (!missed_no_last_resort(leader)) return;
   if (from > paused_at_) leader.granted_from = std::max(leader.granted_from, from);
   if (!has_site_lease(leader, now_)) return;
   ran_since_serving_ = true;
@@ -81,13 +85,33 @@ Instant RaftImpl::lease_until() const {
   return lease > paused_at_ + options_.lease ? lease : kLongAgo;
 }
 
+// An heir must run from its fence until the election. So one that has restarted sooner has forgotten no
+// promotion that can finish.
 bool RaftImpl::may_vouch_for(const Leader& leader, ServerId id) const {
-  return is_at_own_site(id) || leader.granted_from >= leader.followers.at(id).first_heard ||
+  const Progress& progress = leader.followers.at(id);
+  const bool was_never_promoted =
+      !log_.membership().is_arbiter(id) &&
+      progress.forerunner_granted > progress.first_heard - shortened_for_drift(options_.promotion_wait);
+  return is_at_own_site(id) || leader.granted_from >= progress.first_heard || was_never_promoted ||
          planted(Bug::vouch_without_site_lease);
 }
 
-Grantors RaftImpl::wanted_grantors(const Leader& leader) const {
+// A standby that has been silent for long gives no lease, so a reboot of the tiebreaker would stop the
+// voters.
+bool RaftImpl::has_left(const Leader& leader, const std::vector<ServerId>& site) const {
   const Membership& membership = log_.membership();
+  const std::string& name = membership.find(site.front())->site;
+  if (is_at_own_site(site.front()) || !is_standby(membership, name)) return false;
+  const bool is_grantor = std::ranges::any_of(membership.grantors.value.sites, [&](const auto& stores) {
+    return std::ranges::find_first_of(stores, site) != stores.end();
+  });
+  const Instant heard = Grantors{.sites = {site}}.reached_by_sites(kNever, [&](ServerId id) {
+    return is_grantor ? last_sign_of(leader, id) : leader.followers.at(id).last_reply;
+  });
+  return heard <= now_ - options_.suspension;
+}
+
+Grantors RaftImpl::wanted_grantors(const Leader& leader, const Membership& membership) const {
   const ServerId present = membership.grantors.value.tiebreaker;
   const auto rank = [&](const Member& member) {
     const bool is_ready = member.id == present || (!member.is_new && is_sound(leader, member.id));
@@ -96,7 +120,17 @@ Grantors RaftImpl::wanted_grantors(const Leader& leader) const {
   };
   const Member& best = *std::ranges::max_element(membership.members, {}, rank);
   if (!std::get<0>(rank(best)) || membership.format < kFormatOfTiebreakers) return {};
-  return grantors_of(membership, best.id);
+  Grantors wanted = grantors_of(membership, best.id);
+  if (membership.format >= kFormatOfProofs)
+    std::erase_if(wanted.sites, [&](const std::vector<ServerId>& site) { return has_left(leader, site); });
+  return wanted;
+}
+
+// Unless the grantors that follow from a change grant now, it would stop the cluster.
+bool RaftImpl::would_be_granted(const Leader& leader, const Membership& next) const {
+  const Grantors wanted = wanted_grantors(leader, next);
+  return wanted == log_.membership().grantors.value ||
+         granted_by(wanted, leader) >= now_ - options_.vote_window;
 }
 
 // True while a change is under way.
@@ -117,9 +151,8 @@ bool RaftImpl::change_grantors(Leader& leader) {
   }
   if (current.grantors.value == Grantors{} && std::ranges::all_of(current.members, &Member::has_store))
     return false;
-  const Grantors wanted = wanted_grantors(leader);
-  if (wanted == current.grantors.value || granted_by(wanted, leader) < now_ - options_.vote_window)
-    return false;
+  const Grantors wanted = wanted_grantors(leader, current);
+  if (wanted == current.grantors.value || !would_be_granted(leader, current)) return false;
   Membership next = current;
   next.grantors = {wanted};
   if (!planted(Bug::drop_grantors_unheard)) next.former_grantors = current.grantors;

@@ -131,6 +131,8 @@ Instant DiskHost::poll(Instant now) {
   return readers_.poll(now);
 }
 
+Duration DiskHost::wait_for_disk(Instant now) const { return storage::wait_for_table(now); }
+
 bool DiskHost::reads_disk(Instant now) const {
   return storage::last_disk_read() > now - kWarmingAfterDiskRead;
 }

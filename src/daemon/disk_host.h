@@ -42,6 +42,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void scout(Scouting scouting) override { scoutings_.push_back(std::move(scouting)); }
   void warm(std::vector<state::Touch>&& touches) override;
   bool reads_disk(Instant now) const override;
+  Duration wait_for_disk(Instant now) const override;
   Duration time_computed() const override { return processor_time_of_thread(); }
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;

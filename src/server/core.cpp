@@ -421,8 +421,8 @@ void Core::answer_probe(Instant now, wire::ConnectionId connection, wire::Role p
 void Core::watch_lead(Instant now) {
   commit_times_.note(now, raft_.commit_index());
   if (now < meter_.next_round()) return;
-  meter_.measure(now, raft_.is_arbiter() ? Duration{} : commit_times_.lag_of(now, applied_),
-                 host_.time_computed());
+  const Duration store_lag = std::max(commit_times_.lag_of(now, applied_), host_.wait_for_disk(now));
+  meter_.measure(now, raft_.is_arbiter() ? Duration{} : store_lag, host_.time_computed());
   for (const consensus::Member& member : raft_.membership().members) {
     if (leader_) leader_->note_starvation(member.id, meter_.keeps_stalling(now, member.id));
   }

@@ -33,6 +33,8 @@ class Host {
   virtual void warm(std::vector<state::Touch>&& /*touches*/) {}
   // Whether the store has lately had to wait for a disk.
   virtual bool reads_disk(Instant /*now*/) const { return false; }
+  // How long the oldest read of the store has been waiting for its disk.
+  virtual Duration wait_for_disk(Instant /*now*/) const { return {}; }
   // For how long, in all, the calling thread has had a processor.
   virtual Duration time_computed() const { return {}; }
   // In any order, through run(). Core::on_read for each.

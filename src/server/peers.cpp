@@ -77,9 +77,14 @@ void Peers::tell_if_dismissed(ServerId id, Peer& peer) {
 }
 
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
+  std::vector<ServerId> stopped;
+  for (const auto& [id, other] : peers_) {
+    if (other.was_stopped) stopped.push_back(id);
+  }
   if (connection)
-    transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords,
-                                                rights_, leader_, peer.dismissal, is_stopping_});
+    transport_.send(connection,
+                    wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords, rights_, leader_,
+                                    peer.dismissal, is_stopping_, std::move(stopped)});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
@@ -87,6 +92,11 @@ void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::Pee
   Peer& peer = peers_[hello.from];
   peer.leader = hello.leader;
   peer.was_stopped = hello.is_stopping;
+  for (auto& [id, other] : peers_) {
+    if (!other.own_call && raft_.membership().is_voter(hello.from) &&
+        std::ranges::count(hello.stopped, id) > 0)
+      other.was_stopped = true;  // This start has never reached it.
+  }
   if (connection == peer.dialled) {
     if (std::exchange(peer.their_call, hello.call) != hello.call && peer.accepted)
       transport_.close(std::exchange(peer.accepted, {}));

@@ -179,7 +179,8 @@ struct PeerHello {
   ServerId leader;                   // The last that it has followed.
   std::string dismissal;             // Raft's, encoded, if the receiver is no member.
   bool is_stopping = false;          // On purpose.
-  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal, is_stopping)
+  std::vector<ServerId> stopped;     // Those that the sender has last heard to say so.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal, is_stopping, stopped)
 };
 // From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
 struct RevokedServers {

@@ -56,7 +56,7 @@ bool lacks_tiebreaker(const Membership& membership) {
   const std::set<std::string> with_voters = sites_of(membership, Role::voter);
   const auto is_promotable = [&](const Member& member) {
     const auto is_its_like = [&](const Member& other) {
-      return other.has_store() && other.site == member.site;
+      return other.has_store() && !other.is_new && other.site == member.site;
     };
     return !with_voters.contains(member.site) && std::ranges::count_if(membership.members, is_its_like) >= 2;
   };
@@ -135,7 +135,8 @@ Membership with_place(const Membership& membership, ServerId id, const Place& pl
   return membership.with(member);
 }
 
-Membership with_preferred_site(Membership membership, const std::string& site) {
+Membership with_preferred_site(Membership membership, const std::string& site,
+                               const std::vector<ServerId>& unsound) {
   membership.preferred_site = site;
   if (sites_of(membership, Role::voter).contains(site)) return membership;
   // Rounded up to an odd number of votes, or a move to two replicas and back would leave two voters.
@@ -143,9 +144,13 @@ Membership with_preferred_site(Membership membership, const std::string& site) {
   const size_t most = ((count_of(membership, Role::voter) + arbiters) | 1U) - arbiters;
   size_t heirs = 0;
   for (Member& member : membership.members) {
-    if (member.role == Role::voter) {
-      member.role = Role::replica;
-    } else if (member.role == Role::replica && member.site == site && heirs < most) {
+    if (member.role == Role::voter) member.role = Role::replica;
+  }
+  for (const bool takes_any : {false, true}) {
+    for (Member& member : membership.members) {
+      if (member.role != Role::replica || member.site != site || heirs == most ||
+          (!takes_any && std::ranges::count(unsound, member.id) > 0))
+        continue;
       member.role = Role::voter;
       ++heirs;
     }

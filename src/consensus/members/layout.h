@@ -19,8 +19,10 @@ Membership goal_of(Membership membership);
 
 // Both throw std::invalid_argument.
 Membership with_place(const Membership& membership, ServerId id, const Place& place);
-// At a site without a voter, replicas take the roles of all the voters, and those become replicas.
-Membership with_preferred_site(Membership membership, const std::string& site);
+// At a site without a voter, replicas take the roles of all the voters, and those become replicas. The
+// unsound come last.
+Membership with_preferred_site(Membership membership, const std::string& site,
+                               const std::vector<ServerId>& unsound = {});
 // In case the preferred site has lost its last.
 void prefer_a_site_with_a_voter(Membership& membership);
 

@@ -133,8 +133,10 @@ struct Membership {
   size_t vouchers() const;
   // One that will get its vote back. Meanwhile no change makes the quorum smaller.
   bool has_suspended_voter() const;
-  // Both of two steady voters hold every write, and every change of votes. At most one has an old disk.
-  bool may_elect_without(const Member& member) const { return member.is_suspended && is_steady; }
+  // Two steady voters hold every write, and every change of votes. At most one has an old disk.
+  bool may_elect_without(const Member& member) const {
+    return is_steady && (member.is_suspended || member.is_new);
+  }
   // There are voters at several sites, so a write must reach two.
   bool spans_sites() const;
   // A site whose voters have become replicas still has a vote.

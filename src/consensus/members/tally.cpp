@@ -39,7 +39,8 @@ bool Tally::unanimous(const Membership& membership) const {
     const bool is_spared = membership.may_elect_without(member) || planted(Bug::elect_while_votes_change);
     if (vote == votes_.end() && !is_spared) return false;
     lacks_one = lacks_one || vote == votes_.end();
-    if (vote != votes_.end() && vote->trust == Trust::known_bad) bad.push_back(member.id);
+    const bool never_voted = member.is_new && membership.is_steady;
+    if (vote != votes_.end() && vote->trust == Trust::known_bad && !never_voted) bad.push_back(member.id);
   }
   // An empty server may have been removed long ago, and then the other's disk could be the one bad one.
   return lacks_one && !planted(Bug::elect_beside_an_empty_disk) ? bad.empty()

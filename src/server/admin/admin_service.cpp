@@ -217,7 +217,7 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   if (call.verb == "member_set" || call.verb == "site_prefer") {
     record();
     sites_.hurry();
-    call.verb == "member_set" ? set_members(raft_, arguments) : prefer_site(raft_, arguments);
+    call.verb == "member_set" ? set_members(raft_, arguments) : prefer_site(now, raft_, arguments);
     return kDone;
   }
   if (call.verb == "format_raise") {

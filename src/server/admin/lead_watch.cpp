@@ -21,6 +21,7 @@ constexpr int kRoundsToJudge = 6;
 constexpr int kRoundsToRuleOutChance = 20;
 // On an agent's own bad link, the busy connection to the leader loses the same packet again and again.
 constexpr Duration kLongestTrip = 500ms;
+constexpr Duration kBetweenSites = 150ms;  // At most.
 constexpr double kOverloaded = 0.6;
 constexpr Duration kTimingsAreNews = 1500ms;
 constexpr size_t kLeastJury = 5;
@@ -60,13 +61,18 @@ void LeadWatch::on_timings(Instant now, wire::Timings&& timings) {
 std::optional<LeadWatch::Verdict> LeadWatch::compare(Side slow, Side quick,
                                                      Duration least_cost_of_quick) const {
   const bool disk_alone = shares_host(raft_, slow.id == raft_.self() ? quick.id : slow.id);
+  // The distance to the preferred site is the operator's choice.
+  const bool is_chosen =
+      raft_.membership().is_preferred(slow.id) && !raft_.membership().is_preferred(quick.id);
+  const Duration excused = is_chosen ? kBetweenSites : Duration{};
   std::vector<Verdict> verdicts;
   size_t lately_outdone = 0;
   const auto weigh = [&](wire::Waits trip_to_slow, Duration trip_to_quick) {
     const Duration heirs = std::max(cost_of(trip_to_quick, quick.echo.pace, &wire::Waits::lately, disk_alone),
                                     least_cost_of_quick);
     const auto own = [&](Duration wire::Waits::*which) {
-      return cost_of(std::min(trip_to_slow.*which, kLongestTrip), slow.echo.pace, which, disk_alone);
+      return cost_of(std::min(trip_to_slow.*which, kLongestTrip) - excused, slow.echo.pace, which,
+                     disk_alone);
     };
     const Duration too_much = std::max(kLeastCost, kFarBetter * std::min(heirs, kLongestRest));
     if (own(&wire::Waits::lately) < too_much) return false;

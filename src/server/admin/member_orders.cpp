@@ -18,6 +18,13 @@ void check(const consensus::Membership& current, const consensus::Membership& wa
 void await(consensus::Change change, const char* if_unsafe = "") {
   if (change == consensus::Change::refused) throw Error(Status::invalid, "a cluster needs two voters");
   if (change == consensus::Change::unsafe) throw Error(Status::invalid, if_unsafe);
+  if (change == consensus::Change::ungranted) {
+    throw Error(Status::invalid,
+                "no second place would be left to agree that this site serves; first bring back the "
+                "tiebreaker, or remove the servers that are lost");
+  }
+  if (change == consensus::Change::cramped)
+    throw Error(Status::invalid, "writes would then need a disk that is nearly full, so enlarge that first");
   if (change != consensus::Change::ok) throw Error(Status::retry, "the change is in progress");
 }
 
@@ -60,8 +67,14 @@ void add_member(consensus::Raft& raft, const nlohmann::json& arguments) {
   const std::string address = arguments.at("address");
   if (address.empty()) throw Error(Status::invalid, "an address is needed");
   const consensus::Place place = place_in(arguments);
-  if (raft.membership().find(id) == nullptr)
-    check(raft.membership(), raft.membership().with({.id = id, .role = place.role, .site = place.site}));
+  if (raft.membership().find(id) == nullptr) {
+    // A replacement is judged by the layout that it ends with.
+    consensus::Membership wanted = raft.membership().with({.id = id, .role = place.role, .site = place.site});
+    const ServerId replaced{arguments.value<uint64_t>("replaces", 0)};
+    if (const std::string flaw = flaw_in(wanted); !flaw.empty()) throw Error(Status::invalid, flaw);
+    std::erase_if(wanted.members, [&](const consensus::Member& member) { return member.id == replaced; });
+    check(raft.membership(), wanted);
+  }
   await(raft.add_member(id, address, place),
         "that voter has another address now, and too few of the others are sound to go on without it; give "
         "the new machine a new id, and use `larch member replace`");
@@ -97,9 +110,13 @@ void set_members(consensus::Raft& raft, const nlohmann::json& arguments) {
   rearrange(raft, wanted);
 }
 
-void prefer_site(consensus::Raft& raft, const nlohmann::json& arguments) {
+void prefer_site(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {
   const std::string site = consensus::checked_site(arguments.at("site").get<std::string>());
-  rearrange(raft, with_preferred_site(raft.membership(), site));
+  std::vector<ServerId> unsound;
+  for (const consensus::Report::Peer& peer : raft.report(now).members) {
+    if (!peer.sound) unsound.push_back(peer.member.id);
+  }
+  rearrange(raft, with_preferred_site(raft.membership(), site, unsound));
   if (!raft.membership().is_preferred(raft.self()))
     throw Error(Status::retry, "the site is preferred, but none of its voters is ready to lead yet");
 }

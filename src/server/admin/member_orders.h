@@ -16,6 +16,6 @@ void add_member(consensus::Raft& raft, const nlohmann::json& arguments);
 void check_removable(const consensus::Membership& membership, ServerId id);
 void remove_member(consensus::Raft& raft, ServerId id);
 void set_members(consensus::Raft& raft, const nlohmann::json& arguments);
-void prefer_site(consensus::Raft& raft, const nlohmann::json& arguments);
+void prefer_site(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
 
 }  // namespace larch::server

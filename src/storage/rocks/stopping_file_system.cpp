@@ -39,11 +39,12 @@ struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
                 Debug* debug) const override {
-    const Instant began = BootClock::now();
     const uint64_t mended_before = blocks_mended();
     const auto is_whole = [&] { return result->size() == size || offset + result->size() >= size_; };
-    IOStatus status = target()->Read(offset, size, io, result, scratch, debug);
-    note_table_read(began, BootClock::now());
+    IOStatus status = [&] {
+      const TableRead timed;
+      return target()->Read(offset, size, io, result, scratch, debug);
+    }();
     // An error that no bad block explains is the whole disk's.
     if (!(status.ok() && is_whole()) && DamageWatch::try_to_mend(name_) && blocks_mended() != mended_before)
       status = target()->Read(offset, size, io, result, scratch, debug);

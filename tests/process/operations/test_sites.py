@@ -186,6 +186,15 @@ def test_a_dead_tiebreaker_shows_in_the_status_and_is_replaced(make_cluster):
     assert cluster.client("get", "^A") == "a patient's name"
 
 
+def test_a_lone_replica_is_replaced(cluster):
+    for number in 4, 5:
+        cluster.start_newcomer(number)
+    cluster.admin("member", "add", 4, "--role", "replica", "--site", "second")
+    assert "a standby needs" in refusal(cluster, "member", "add", 5, "--role", "replica", "--site", "second")
+    cluster.admin("member", "replace", 4, 5, "--role", "replica", "--site", "second")
+    assert roles(cluster) == "vvvr"
+
+
 def test_a_dead_arbiter_shows_in_the_outlook_and_is_replaced_by_its_like(make_cluster):
     cluster = make_cluster(options=THREE_SITES)
     cluster.servers[3].kill()

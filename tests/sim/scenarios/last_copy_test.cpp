@@ -115,8 +115,10 @@ class LastCopy : public PromotionStory {
     make_replicas_of_the_second_site();
     EXPECT_EQ(succeeds(clerk, 20s), !is_free_at_first);
     run(1s);
-    lose("main");
-    world().network().mend_all();
+    for (Process* heir : world().servers_at("standby")) {
+      world().network().mend(*heir, tiebreaker());
+      world().network().mend(tiebreaker(), *heir);
+    }
     promote_the_second_site();
     return booking;
   }

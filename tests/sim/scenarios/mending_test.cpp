@@ -58,6 +58,45 @@ TEST_P(Mending, AReplicaTakesTheVoteOfADeadServerWhichReturnsAsTheSpare) {
   EXPECT_EQ(role_of(second), Role::replica);
 }
 
+TEST_P(Mending, NoSpareTakesAVoteThatANewcomerHasTakenAlready) {
+  begin_with("vvvrr");
+  world().admin().give({.verb = "member_set", .subject = 5, .role = Role::voter});
+  ASSERT_TRUE(run_until([this] { return members().is_voter({5}); }, 5s));
+  server(3).cut_power();
+  run(70s);
+  EXPECT_EQ(role_of(server(4)), Role::replica);
+}
+
+TEST_P(Mending, APowerCutInAReplacementNeedsOnlyTheVoters) {
+  sim::Setup setup = quiet();
+  setup.spare_servers = 1;
+  begin(setup);
+  Caller& writer = open(0);
+  server(3).cut_power();
+  await_suspension();
+  const bool has_joined = GetParam() % 2 == 0;
+  server(4).set_in_service(true);
+  if (has_joined) server(4).start();
+  world().admin().give({.verb = "member_add", .subject = 4, .give_up_at = now() + 3s});
+  run(8s);
+  ASSERT_EQ(members().is_voter({4}), has_joined);
+  for (const uint64_t id : {1, 2, 4}) server(id).cut_power();
+  for (const uint64_t id : {1, 2, 4}) server(id).start();
+  EXPECT_LT(keep_writing(writer, 6s), 5s);
+}
+
+TEST_P(Mending, AServerThatWasStoppedKeepsItsVoteThoughTheOthersRestart) {
+  begin_with("vvv");
+  stop_on_purpose(server(3));
+  for (const uint64_t id : {1, 2}) {
+    server(id).kill();
+    server(id).start();
+    run(2s);
+  }
+  run(40s);
+  EXPECT_TRUE(members().is_voter({3}));
+}
+
 TEST_P(Mending, OneThatIsSilentOrAtAnotherSiteTakesNoVote) {
   begin_with("vvvr|r");
   server(3).cut_power();

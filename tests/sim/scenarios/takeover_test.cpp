@@ -151,7 +151,7 @@ TEST_P(Takeover, AgentsStayWithThePromotedSiteThoughTheOldOneReachesALaterTerm) 
 TEST_P(Takeover, NoRightThatWasWithdrawnComesBack) {
   begin(laid_out("vvv|rr|t"));
   if (GetParam() % 2 == 0) {
-    ASSERT_TRUE(obeys({.verb = "rights_set", .subject = 0, .rights = "read ^R write ^W"}));
+    ASSERT_TRUE(obeys({.verb = "rights_set", .subject = 0, .rights = "read ^R; write ^W"}));
   }
   ASSERT_TRUE(writes(0));
   run(1s);
