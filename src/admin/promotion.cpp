@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/last_resort.h"
 #include "base/planted.h"
@@ -237,8 +238,9 @@ bool third_place_knows_no_change(const Promotion& plan, const ClusterStatus& clu
 
 // It holds only if it is the same once all are fenced.
 consensus::Testimony testimony_for(const Promotion& plan, const ClusterStatus& cluster) {
-  if (plan.is_last_resort || witness_of_rival(plan, cluster) ||
-      known_beyond(*cluster.find(plan.best), cluster))
+  const auto would_heed_it = [&](ServerId heir) { return cluster.find(heir)->takes_testimony; };
+  if (plan.is_last_resort || !std::ranges::all_of(plan.heirs, would_heed_it) ||
+      witness_of_rival(plan, cluster) || known_beyond(*cluster.find(plan.best), cluster))
     return {};
   consensus::Testimony testimony{third_place_knows_no_change(plan, cluster)};
   for (const ServerId id : plan.fenced) {
@@ -350,8 +352,19 @@ void check_can_move_to(const std::string& site, const ClusterStatus& cluster) {
       cluster.leader.value, site, fmt::join(numbers_of(unsound), ", ")));
 }
 
+std::vector<ServerId> sure_third_places(const ClusterStatus& cluster) {
+  std::vector<ServerId> ids;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.missed_no_promotion && server.membership.is_arbiter(server.id)) ids.push_back(server.id);
+  }
+  return ids;
+}
+
 Promotion plan_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& cluster, bool is_allowed) {
-  Promotion plan{.way = Promotion::Way::alone, .site = leader.place->site, .is_last_resort = true};
+  Promotion plan{.way = Promotion::Way::alone,
+                 .site = leader.place->site,
+                 .third_places = sure_third_places(cluster),
+                 .is_last_resort = true};
   if (!is_allowed) {
     throw refusal_without_last_resort(fmt::format(
         "site {} has elected a leader, which waits for a second place. --site names any other", plan.site));
@@ -468,6 +481,7 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   if (later && !allows_last_resort) throw refusal_to_pass(*later);
   plan.is_last_resort = !lack.empty();
   plan.passes_later = later.has_value();
+  plan.third_places = sure_third_places(cluster);
   plan.testimony = testimony_for(plan, cluster);
   plan.account = account_of(plan, cluster);
   if (later) plan.account += fmt::format("Beware: {}.\n", later->words);
@@ -477,13 +491,13 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
 }
 
 // A third place that the leader can't reach would go on believing that no site serves without it.
-std::vector<Promotion::Order> orders_to_go_on_alone(const ServerStatus& leader,
-                                                    const ClusterStatus& cluster) {
-  std::vector<Promotion::Order> all;
-  for (const ServerStatus& server : cluster.servers) {
-    if (server.missed_no_promotion && server.id != leader.id && server.membership.is_arbiter(server.id) &&
-        !planted(Bug::go_on_alone_untold))
-      all.push_back({server.id, "withdraw", "{}"});
+std::vector<Promotion::Order> Promotion::orders_to_go_on_alone(const ServerStatus& leader,
+                                                               const ClusterStatus& cluster) const {
+  std::set<ServerId> told(third_places.begin(), third_places.end());
+  std::ranges::copy(sure_third_places(cluster), std::inserter(told, told.end()));
+  std::vector<Order> all;
+  for (const ServerId id : told) {
+    if (id != leader.id && !planted(Bug::go_on_alone_untold)) all.push_back({id, "withdraw", "{}"});
   }
   all.push_back({leader.id, "go_on_alone", nlohmann::json{{"term", leader.promotion.value}}.dump()});
   return all;

@@ -24,6 +24,7 @@ struct Promotion {
   std::vector<ServerId> heirs;
   std::vector<ServerId> fenced;  // The others that answer.
   std::vector<ServerId> silent;
+  std::vector<ServerId> third_places;  // Those that answer, and could agree to another promotion.
   bool is_last_resort = false;     // No second place agrees, so it rests on the word that the silent are off.
   bool passes_later = false;       // A server knows of a history that the heirs lack. See known_beyond.
   consensus::Testimony testimony;  // Empty unless it lets the heirs keep their whole log.
@@ -34,6 +35,8 @@ struct Promotion {
   Term term_at(const ClusterStatus& surveyed, std::chrono::system_clock::time_point now) const;
   // Each must be done before the next is given. They may stop anywhere, and a new promotion begin.
   std::vector<Order> orders(const ClusterStatus& surveyed, Term term) const;
+  // For the last resort, once that leader waits. All are repeated, in order, until the last is done.
+  std::vector<Order> orders_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& cluster) const;
   // Throws std::runtime_error if a server that answers has writes or members that the heirs lack. The old
   // site goes on until it is fenced, so this must pass between the last `fence` and the first `promote`.
   void check_once_fenced(const ClusterStatus& cluster) const;
@@ -47,8 +50,5 @@ bool is_settled(const ClusterStatus& cluster);
 // with the reason if that site can't be promoted.
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
                          bool allows_last_resort = false);
-
-// For a leader that is waiting. Each must be done before the next is given.
-std::vector<Promotion::Order> orders_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& cluster);
 
 }  // namespace larch::admin

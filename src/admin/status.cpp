@@ -76,6 +76,7 @@ ServerStatus read_status(const Answer& answer) {
     server.membership.epochs.all.push_back(
         {epoch.at("number"), epoch.at("cause"), {epoch.at("follows")}, {epoch.at("term")}});
   server.are_members_committed = status.value("members_committed", false);
+  server.takes_testimony = status.contains("members_committed");
   server.knows_commit = status.value("knows_commit", true);
   server.is_removed = status.value("removed", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);

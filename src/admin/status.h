@@ -35,6 +35,7 @@ struct ServerStatus {
   consensus::Membership membership;  // Likewise, without addresses, passwords and marks.
   bool are_members_committed = false;
   bool knows_commit = true;
+  bool takes_testimony = true;                // Release 0.10.0 doesn't.
   Term promotion;                             // The latest that it has heard of.
   Term finished_promotion;                    // The latest that it knows to have elected a leader.
   bool is_removed = false;                    // A member has told it so.

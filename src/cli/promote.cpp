@@ -2,6 +2,7 @@
 
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <thread>
 
 #include "admin/last_resort.h"
@@ -90,30 +91,31 @@ void take_word(const PromoteArguments& given, std::string_view demand) {
     throw std::runtime_error("nothing was changed");
 }
 
-// The leader's order is repeated until it serves.
-void let_go_on_alone(admin::Client& client, const admin::ServerStatus& leader,
-                     const admin::ClusterStatus& cluster) {
-  for (const auto& [server, verb, arguments] : admin::orders_to_go_on_alone(leader, cluster)) {
+// False if it must be repeated.
+bool let_go_on_alone(admin::Client& client, const std::vector<admin::Promotion::Order>& orders) {
+  for (const auto& [server, verb, arguments] : std::span(orders).first(orders.size() - 1)) {
     try {
-      server == leader.id ? void(client.ask(server, verb, arguments))
-                          : void(client.call(server, verb, arguments));
+      client.call(server, verb, arguments);
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format(
           "server {} could not be told of the last resort, so switch it off too, and run this again: {}",
           server.value, error.what()));
     }
   }
+  return client.ask(orders.back().server, orders.back().verb, orders.back().arguments).status == Status::ok;
 }
 
 // Until a leader of that promotion serves.
 ServerId await_service(admin::Client& client, const admin::Promotion& promotion, Term term) {
+  bool is_half_done = false;  // A third place has withdrawn, so the leader's lease may be its last.
   const auto serves = [&](const admin::ClusterStatus& cluster) {
     for (const admin::ServerStatus& server : cluster.servers) {
-      if (promotion.is_last_resort && server.is_waiting() && server.promotion == term)
-        let_go_on_alone(client, server, cluster);
+      if (promotion.is_last_resort && server.promotion == term &&
+          (server.is_waiting() || (is_half_done && server.id == cluster.leader)))
+        is_half_done = !let_go_on_alone(client, promotion.orders_to_go_on_alone(server, cluster));
     }
     const admin::ServerStatus* leader = cluster.find(cluster.leader);
-    return leader != nullptr && leader->promotion >= term &&
+    return !is_half_done && leader != nullptr && leader->promotion >= term &&
            leader->applied_index > cluster.epochs.current().follows;
   };
   const admin::ClusterStatus cluster = survey_until(client, kPatience, serves);

@@ -230,7 +230,7 @@ class Raft {
   // A leader is about to go on alone. So until one has vouched for this server again, it agrees to no
   // promotion. True once that is on disk.
   bool withdraw();
-  // An operator's word that no other site serves. A leader without a site lease then needs none, until a
+  // An operator's word that no other site serves. The leader then needs no site lease, until a
   // tiebreaker is back. Call again while the answer is `pending`.
   Change go_on_alone(Instant now);
   // None for a member, or if this server can't be sure.

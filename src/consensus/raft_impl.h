@@ -98,6 +98,7 @@ struct Leader {
   bool lease_given_up = false;
   Instant lease = kLongAgo;
   Instant granted_from = kLongAgo;      // When the site lease began. kNever if none is needed.
+  Instant alone_since = kLongAgo;       // By the last resort. Earlier grants may have been withdrawn.
   Instant lease_missed_since = kNever;  // Although a quorum answers.
   Instant commits_from = kLongAgo;
   TimedCommit timed;

@@ -130,7 +130,7 @@ Grantors RaftImpl::wanted_grantors(const Leader& leader, const Membership& membe
 bool RaftImpl::would_be_granted(const Leader& leader, const Membership& next) const {
   const Grantors wanted = wanted_grantors(leader, next);
   return wanted == log_.membership().grantors.value ||
-         granted_by(wanted, leader) >= now_ - options_.vote_window;
+         granted_by(wanted, leader) >= std::max(now_ - options_.vote_window, leader.alone_since);
 }
 
 // True while a change is under way.
@@ -190,12 +190,13 @@ Change RaftImpl::go_on_alone(Instant now) {
   auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr) return Change::not_leader;
   if (!membership_settled(*leader) || leader->transfer) return Change::pending;
-  if (has_site_lease(*leader, now_)) return Change::ok;
+  // Even within a lease, which may be the last that a third place gave before it withdrew.
   ran_since_serving_ = true;  // By the operator's word.
+  leader->alone_since = now_;
   Membership next = log_.membership();
   next.grantors = next.former_grantors = {};
   append({}, std::move(next));
-  return Change::pending;
+  return Change::ok;
 }
 
 // A tiebreaker gets no entries. It keeps a position at which the members, and its own admission, are settled.

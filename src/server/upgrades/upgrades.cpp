@@ -139,12 +139,13 @@ void Upgrades::raise(Instant now, uint32_t to) {
     throw refusal("too few voters are sound; see `larch status`");
 }
 
-// An old tool would drop what it doesn't know from the entries that it archives.
+// An old tool would drop what it doesn't know from the entries that it archives, and take over by old rules.
 void Upgrades::check_call(wire::ConnectionId connection, const std::string& verb) {
   const auto guest = guests_.find(connection);
-  if (guest == guests_.end() || (verb != "log_read" && verb != "log_archived" && verb != "files_open"))
-    return;
-  guest->second.copies = true;
+  const bool copies = verb == "log_read" || verb == "log_archived" || verb == "files_open";
+  const bool takes_over = verb == "fence" || verb == "go_on_alone" || verb == "force_verified";
+  if (guest == guests_.end() || !(copies || takes_over)) return;
+  guest->second.copies |= copies;
   if (guest->second.introduction.newest_format >= raft_.membership().format) return;
   throw Error(Status::invalid,
               fmt::format("the cluster is in format {}, which release {} can't read: install the newer one",

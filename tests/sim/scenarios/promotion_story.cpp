@@ -213,7 +213,7 @@ bool PromotionStory::passes_check_once_fenced(Term promotion) {
 void PromotionStory::let_leaders_go_on_alone() {
   const admin::ClusterStatus cluster = status();
   for (const admin::ServerStatus& each : cluster.servers) {
-    if (each.is_waiting()) give(admin::orders_to_go_on_alone(each, cluster));
+    if (each.is_waiting()) give(plans_.rbegin()->second.orders_to_go_on_alone(each, cluster));
   }
 }
 

@@ -83,6 +83,16 @@ TEST_P(Takeover, TheLastResortTellsAThirdPlaceThatItsLeaderCannotReach) {
   EXPECT_TRUE(promote("standby")) << refusal_;
 }
 
+TEST_P(Takeover, TheLastResortIsCarriedOutEvenWithinALease) {
+  begin(laid_out("vvv|rr|t"));
+  lose("standby");
+  run(1s);
+  const admin::ClusterStatus cluster = status();
+  ASSERT_TRUE(give(admin::Promotion{}.orders_to_go_on_alone(*cluster.find(cluster.leader), cluster)));
+  run(8s);
+  EXPECT_TRUE(writes(0));
+}
+
 TEST_P(Takeover, AnEmptiedHeirIsNoWitnessForAReplacedTiebreaker) {
   sim::Setup setup = laid_out("vvv|rr|t");
   setup.spare_servers = 1;

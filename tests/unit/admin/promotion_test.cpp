@@ -96,6 +96,13 @@ TEST_F(TwoOfThree, AChangeOfGrantorsThatShowsOnlyOnceAllAreFencedStopsIt) {
   EXPECT_THROW(planned.check_once_fenced(cluster_), std::runtime_error);
 }
 
+TEST_F(TwoOfThree, TheLastResortTellsATiebreakerThatAnsweredOnlyAtFirst) {
+  server(5).lost_data = true;
+  const Promotion planned = plan(true);
+  server(6) = {.id = {6}};
+  EXPECT_EQ(planned.orders_to_go_on_alone(server(4), cluster_).front().server, ServerId{6});
+}
+
 TEST_F(TwoOfThree, ARemovedTiebreakerAgreesToNothing) {
   server(6).is_removed = true;
   EXPECT_THAT(refusal(), HasSubstr("was removed from the cluster"));
@@ -112,6 +119,9 @@ TEST_F(TwoOfThree, AChangeOfMembersThatWasUndoneLeavesNoProof) {
   }
   const Promotion planned = plan();
   EXPECT_THAT(planned.account, HasSubstr("none is lost"));
+  server(5).takes_testimony = false;
+  EXPECT_THAT(plan().account, HasSubstr("is LOST"));
+  server(5).takes_testimony = true;
   server(6).membership.changes.value += 2;
   EXPECT_THAT(plan().account, HasSubstr("is LOST"));
   EXPECT_THROW(planned.check_once_fenced(cluster_), std::runtime_error);
