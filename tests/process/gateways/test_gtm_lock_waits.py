@@ -74,6 +74,21 @@ def test_a_crowd_is_listed_and_goes_before_a_later_call(cluster, make_directory)
     assert holder.run("lock") + later.result() == str(len(crowd))
 
 
+def test_a_timeout_is_kept_if_the_first_waiter_keeps_the_lock_after_all(cluster, make_directory):
+    gtm, holder = with_runs(make_directory), make_directory(agent=1).mumps()
+    holder.run('set ^FILE(0)="" lock +^FILE(0)')
+    signer, *crowd = [gtm.mumps() for _ in range(4)]
+    signer.start("lock +^FILE(0) lock:'$data(^NEWS)")
+    await_listed(cluster, 2)
+    for m in crowd:
+        m.start('set began=$zut xecute "lock +^FILE(0):6 if  set ^FILE(0)=1 lock" write $test,":",$zut-began')
+    await_listed(cluster, 2 + len(crowd))
+    holder.run("hang 3 set ^NEWS=1 lock")
+    for m in crowd:
+        got, waited = m.result().split(":")
+        assert got == "1" or int(waited) >= 6_000_000  # A signer that is slow to wake is passed.
+
+
 def test_a_timer_ends_every_wait_in_a_crowd(make_directory):
     gtm, holder = with_runs(make_directory), make_directory(agent=1).mumps()
     holder.run('set ^FILE(0)="" lock +^FILE(0)')

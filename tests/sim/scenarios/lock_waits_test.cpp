@@ -145,6 +145,27 @@ TEST_P(LockWaits, OneThatKeepsTheLockAfterAllLosesNobodyTheirPlace) {
   ASSERT_TRUE(all_end_within(1s));
 }
 
+TEST_P(LockWaits, AndTheOthersThenTimeOutOnTimeInTheQueue) {
+  hire(6);
+  Mumps& signer = job_at(0);
+  hold();
+  run(400ms);
+  const Pending signing = launch(signer, [this](Mumps& m) {
+    m.lock({header});
+    if (m.has(a)) m.hang(8s);
+    m.unlock({header});
+  });
+  run(100ms);
+  for (Clerk& clerk : clerks) sign(clerk, 4s);
+  run(1s);
+  ASSERT_TRUE(call(*holder, set(a, "1")).ok());
+  let_go();
+  run(2s);
+  for (const Clerk& clerk : clerks) ASSERT_LT(clerk.job->counts().rewinds, 6);
+  expect_all_time_out_after(4s, 500ms);
+  EXPECT_TRUE(await(signing, 8s).ok());
+}
+
 TEST_P(LockWaits, AnInterruptLeavesTheTimeoutRunning) {
   hire(12);
   hold();

@@ -246,7 +246,7 @@ GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lo
   // The leader shortens the timeout of a call that has waited behind claims.
   Lock logged = call.lock;
   if (logged.timeout && logged.timeout < lock.timeout) logged.timeout = lock.timeout;
-  logged.is_berth = lock.is_berth;  // An old format drops it.
+  if (!logged.is_berth.value) logged.is_berth = lock.is_berth;  // An old format drops it.
   if (call.told || codec::encode(logged) != codec::encode(lock)) {
     timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
                    describe(Command(lock)));

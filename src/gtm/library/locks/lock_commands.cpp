@@ -56,6 +56,11 @@ const Interpreter* interpreter = nullptr;
 std::vector<Unfinished>& unfinished = *new std::vector<Unfinished>;  // The innermost is last.
 Running& running = *new Running;
 std::optional<Interrupted> interrupted;
+// The timeout of a command's later attempts. There may be a checkpoint between two.
+struct {
+  std::array<char, 32> text;
+  Value value;
+} shortened;
 bool has_returned = true;
 uint64_t number = 0;
 uintptr_t restart_point = 0;
@@ -163,8 +168,7 @@ void on_zgoto(int level, bool has_label) {
 
 // Never zero, for which the engine would overlook its own note of an interrupted wait, and use that later.
 Value* time_left(Instant end) {
-  static std::array<char, 32> text;
-  static Value value;
+  auto& [text, value] = shortened;
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - BootClock::now());
   int64_t count = std::max<int64_t>(left.count(), 1);
   if (count == interpreter->layout().no_timeout) ++count;
@@ -265,8 +269,8 @@ int api_lock(uint64_t nanoseconds, uint8_t kind) {
 
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
-  rewind::keep_values(unfinished, running, interrupted, has_returned, number, restart_point, hidden_locks,
-                      is_in_command, owes_event);
+  rewind::keep_values(unfinished, running, interrupted, shortened, has_returned, number, restart_point,
+                      hidden_locks, is_in_command, owes_event);
   // Most commands begin with it.
   interpreter->replace(Operation::restart_point,
                        noting_caller(interpreter->original<void>(Operation::restart_point), restart_point));

@@ -18,6 +18,7 @@ std::optional<Result> LockWaits::wait(const std::vector<Key>& names, const LockW
   Result result = process_.lock({.names = names, .is_berth = {wants_berth}}, wait);
   if (wants_berth && grants_berth(result)) {
     berth_ = names.front();
+    is_berth_new_ = true;
     if (make_lock_again()) return std::nullopt;
     return this->wait(names, wait);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "gtm/library/process.h"
@@ -27,7 +28,10 @@ class LockWaits {
   // Outside runs and transactions. None: it has a berth, and the command is to be made again.
   std::optional<Result> wait(const std::vector<Key>& names, const LockWait& wait);
   const Key& berth() const { return berth_; }  // Its first name, or empty.
-  void on_granted() { berth_ = {}; }           // Which has ended it.
+  bool take_new_berth() {
+    return std::exchange(is_berth_new_, false) && !berth_.empty();
+  }                                   // Each gets one run.
+  void on_granted() { berth_ = {}; }  // Which has ended it.
   void give_back();
 
  private:
@@ -40,6 +44,7 @@ class LockWaits {
   Process& process_;
   std::optional<Next> next_;
   Key berth_;
+  bool is_berth_new_ = false;
 };
 
 }  // namespace larch::gtm

@@ -21,9 +21,10 @@ void Runs::before_lock() {
 }
 
 void Runs::before_lock_again() {
-  if (!std::exchange(owes_lock_a_run_, false) && waits_.berth().empty()) return;
+  const bool has_berth = waits_.take_new_berth();
+  if (!std::exchange(owes_lock_a_run_, false) && !has_berth) return;
   if (!should_begin() || process_.interpreter().event() != 0) return;
-  has_lock_waited_ = !waits_.berth().empty();
+  has_lock_waited_ = has_berth;
   begin(Mode::trying);
   count_lock_again();
 }
