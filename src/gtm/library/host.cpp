@@ -51,6 +51,12 @@ Duration processor_time() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
+Duration time_to_alarm() {
+  itimerval alarm{};
+  ::getitimer(ITIMER_REAL, &alarm);
+  return alarm.it_value.tv_sec * 1s + alarm.it_value.tv_usec * 1us;
+}
+
 void sleep_for(Duration span) { std::this_thread::sleep_for(span); }
 
 // A file that the program has opened may be its log, which must be written before the commit. One that only

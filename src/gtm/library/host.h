@@ -17,6 +17,7 @@ namespace larch::gtm {
 Duration wall_clock();
 Duration clock_resolution();  // Of the reading that the engine is about to make.
 Duration processor_time();    // Of the engine's thread.
+Duration time_to_alarm();     // Zero if none is set.
 void sleep_for(Duration span);
 
 bool can_hold_output(int descriptor);  // Whether a little that is written later will surely fit.

@@ -172,6 +172,7 @@ void end_doze() {
 }
 
 // Timers. Its programs set neither $ZTIMEOUT nor $ZMAXTPTIME.
+Duration time_to_alarm() { return {}; }
 Instant rewind::deferred_alarm() { return kNever; }
 Instant timeout_time() { return kNever; }
 Duration longest_transaction() { return {}; }
