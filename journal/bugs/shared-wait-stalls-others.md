@@ -6,6 +6,6 @@
 
 **Cause.** A session has one queue, and nothing may be sent behind a lock call.
 
-**Fix.** The wait is [withdrawn into the line](../holders.md) when other calls arrive, and asked again behind them. That costs its place in the lock's queue, and two trips. **Still open** for a lock in a transaction, or under `gather` or `wait_for`.
+**Fix.** Half. A blocking call's failure aborts nobody. **The stall is still open:** to [withdraw the wait](../holders.md#waiting-for-another-session) cost its place in the queue and let writes pass their locks, so that was undone.
 
-**Test.** `TasksExcludeEachOtherAndNoneStallsOrAbortsAnother`, in `tests/sim/scenarios/shared_session_test.cpp`, and `test_a_wait_for_another_session_neither_stalls_nor_aborts_the_others`, in `tests/process/clients/test_shared_sessions.py`.
+**Test.** `test_a_blocking_lock_call_that_fails_aborts_no_other_thread`, and the expected failures `test_a_wait_for_another_session_holds_up_no_other_thread` and `test_a_tasks_failed_lock_call_aborts_no_other_task`, in `tests/process/clients/test_shared_sessions.py`.

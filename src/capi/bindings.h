@@ -15,7 +15,7 @@ bool is_closing_sessions(const larch_client& client);
 bool leave_unseen(larch_walk& walk, size_t count);
 // As Session::drop_lock and Session::bind_to_scope.
 void drop_lock(larch_session& session, const larch_call& lock);
-void bind_to_scope(larch_session& session, const larch_ref* names, size_t count, larch_lock_mode mode);
+bool bind_to_scope(larch_session& session, const larch_ref* names, size_t count, larch_lock_mode mode);
 // As larch_give_back, for the grant of that call.
 larch_call* give_back(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                       const larch_call* grant);

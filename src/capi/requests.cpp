@@ -137,9 +137,9 @@ void larch::capi::drop_lock(larch_session& session, const larch_call& lock) {
   if (!session.origin.inherited()) session.session->drop_lock(lock.name);
 }
 
-void larch::capi::bind_to_scope(larch_session& session, const larch_ref* names, size_t count,
+bool larch::capi::bind_to_scope(larch_session& session, const larch_ref* names, size_t count,
                                 larch_lock_mode mode) {
-  if (!session.origin.inherited()) session.session->bind_to_scope({keys_of(names, count), mode_of(mode)});
+  return session.origin.inherited() || session.session->bind_to_scope({keys_of(names, count), mode_of(mode)});
 }
 
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,

@@ -311,9 +311,9 @@ void Session::drop_lock(uint64_t call) {
   link_->driver().hurry();
 }
 
-void Session::bind_to_scope(const Unlock& grant) {
+bool Session::bind_to_scope(const Unlock& grant) {
   const Driver::Guard guard = link_->driver().guard();
-  link_->queue().bind_to_scope(grant);
+  return link_->queue().bind_to_scope(grant);
 }
 
 void Session::close() {

@@ -150,7 +150,8 @@ class Session {
   // caller holds nothing, and need not read the failure.
   void drop_lock(uint64_t call);
   // For a binding whose scope begins after the grant: from now on no other holder can unlock it.
-  void bind_to_scope(const Unlock& grant);
+  // False if one already has.
+  bool bind_to_scope(const Unlock& grant);
 
   // Any primitive, such as SetPiece or Page.
   Result read(Read read);

@@ -52,12 +52,14 @@ class SessionLink : public std::enable_shared_from_this<SessionLink> {
       client::Driver::Waiter waiter;
       Result result;
     } pending;
+    client::Holder caller = client::current_holder();
+    caller.is_blocked = true;
+    const client::ActingFor blocked(caller);
     start([this, &pending](Result result) {
       pending.result = std::move(result);
       driver().answer(pending.waiter);
     });
     const client::Receipt made = receipt();
-    queue().on_awaited(made.serial);
     driver().wait(guard, pending.waiter);
     if (!pending.result.ok()) queue().hear(made, pending.result.status);
     return std::move(pending.result);

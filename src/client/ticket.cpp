@@ -84,7 +84,6 @@ std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
     const bool waits = patience != Duration::zero();
     if (waits) ::pthread_testcancel();  // A quick answer leaves no other point.
     Driver::Guard guard = driver_.guard();
-    if (waits) session_.on_awaited(call());
     waits ? driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience)) : driver_.hurry();
     if (!state_->has_ended) return std::nullopt;
   }

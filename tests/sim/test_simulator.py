@@ -177,7 +177,7 @@ STORIES = {
     "commit_past_next_holder": ("NoCommitPassesTheNextHolder", "applied while another had its lock"),
     "keep_deposits_of_reprieved": ("ASilentProcessLeavesNoDeposit", "a deposit outlived the lease"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
-    "stray_unlock": ("TasksExcludeEachOtherAndNoneStalls", "two tasks hold conflicting locks"),
+    "stray_unlock": ("TasksExcludeEachOtherAndNoneAborts", "two tasks hold conflicting locks"),
     "routine_ignores_assumptions": ("NorOnceARoutineHasBeenLoaded/", "told too soon"),
     "clock_ignores_assumptions": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),
     "log_past_deadline": ("ARunThatIsHeldUpOnItsWayIsRewound", "has a late write"),

@@ -1,6 +1,7 @@
 """The blocking calls, which a session and a block's handle both have."""
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 from typing import Any
 
 from ._base import BaseCalls, walk_flags
@@ -88,8 +89,8 @@ class Calls(BaseCalls):
         """
         request = LockRequest(self._route, ref, shared, timeout)
         try:
-            request.start(may_wait=current_task() is None)
-            return request.grant(request.give_back)
+            request.start(may_wait=current_task() is None, blocks=True)
+            return request.grant(request.give_back, partial(_lock_again, request))
         except BaseException as error:
             _withdraw(request, error)
             raise
@@ -98,7 +99,7 @@ class Calls(BaseCalls):
         """As `lock`, but it returns whether the lock was granted in time. If so, call `unlock` later."""
         request = LockRequest(self._route, ref, shared, timeout)
         try:
-            request.start(may_wait=current_task() is None)
+            request.start(may_wait=current_task() is None, blocks=True)
             return request.is_granted()
         except BaseException as error:
             _withdraw(request, error)
@@ -111,6 +112,16 @@ class Calls(BaseCalls):
     def unlock_all(self) -> None:
         """Free the caller's locks, or if it has none, the other threads' that no `with` holds."""
         self._route.here().unlock_all((current_holder(), True, False)).result()
+
+
+def _lock_again(lost: LockRequest) -> Grant:
+    request = lost.for_scope()
+    try:
+        request.start(may_wait=current_task() is None, blocks=True)
+        return request.grant()
+    except BaseException as error:
+        _withdraw(request, error)
+        raise
 
 
 def _withdraw(request: LockRequest, error: BaseException) -> None:

@@ -30,25 +30,30 @@ class LockRequest:
         self.holder = current_holder()
         self.is_scope = False  # Whether that is known from the start.
 
-    def start(self, may_wait: bool) -> None:
+    def start(self, may_wait: bool, blocks: bool = False) -> None:
         """`may_wait` is for another thread or task of this session."""
         self.seat = self.route.seat
         level = self.route.current()
         self._block = None if level is None else level.block
         lock = (self.seat.outside_blocks() if level is None else level.here()).lock
-        holder = self.holder, may_wait, self.is_scope
+        holder = self.holder, may_wait, self.is_scope, blocks
         arguments = self._names, self._shared, milliseconds(self._timeout), holder
         self.calls.extend(itertools.starmap(lock, [arguments]))
 
-    def grant(self, on_exit: GiveBack | None = None) -> "Grant":
+    def grant(self, on_exit: GiveBack | None = None, again: Callable[[], "Grant"] | None = None) -> "Grant":
         on_enter = None
         if on_exit is not None and self._block is None:  # A block has the session to itself.
             holder = self.holder, False, True
             on_enter = partial(self.seat.handle.bind_to_scope, self._names, self._shared, holder)
         try:
-            return Grant(*self.calls[0].result(), on_exit, on_enter)
+            return Grant(*self.calls[0].result(), on_exit, on_enter, again)
         except LockTimeout:
             raise LockTimeout(f"the lock was not granted within {self._timeout} s") from None
+
+    def for_scope(self) -> "LockRequest":
+        request = LockRequest(self.route, list(self._names), self._shared, self._timeout)
+        request.holder, request.is_scope = self.holder, True
+        return request
 
     def is_granted(self) -> bool:
         try:
@@ -84,7 +89,8 @@ class Grant(_native.Held):
     fence: int  # Rises with each grant.
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
     on_exit: InitVar[GiveBack | None] = None
-    on_enter: InitVar[Callable[[], None] | None] = None
+    on_enter: InitVar[Callable[[], bool] | None] = None
+    again: InitVar["Callable[[], Grant] | None"] = None
     _entered = False
     _left = False
 
@@ -99,14 +105,27 @@ class Grant(_native.Held):
                 vars(self.grant)["_left"] = True
                 vars(self.grant)["_unlock"]([])
 
-    def __post_init__(self, on_exit: GiveBack | None, on_enter: Callable[[], None] | None) -> None:
+    def __post_init__(
+        self,
+        on_exit: GiveBack | None,
+        on_enter: Callable[[], bool] | None,
+        again: "Callable[[], Grant] | None",
+    ) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
-        vars(self)["_bind"] = on_enter
+        vars(self).update(_bind=on_enter, _again=again)
         vars(self)["_is_of_main_thread"] = threading.get_ident() == threading.main_thread().ident
 
     def _on_dropped_by_exception(self) -> None:
         if not self._entered:
             vars(self)["_unlock"]([])
+
+    def _lock_again(self) -> None:
+        """Another thread's unlock has taken it for a lock that was handed on, before the `with` began."""
+        own = vars(self)
+        own["_left"] = True
+        own["_unlock"]([])
+        new = own["_again"]()
+        own.update(fence=new.fence, after_expiry=self.after_expiry or new.after_expiry, _left=False)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""

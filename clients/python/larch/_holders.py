@@ -41,8 +41,11 @@ def _pools_job() -> object:
     job = None
     while frame is not None:
         if names := _POOLS.get((frame.f_globals.get("__name__", ""), frame.f_code.co_name)):
-            # Weakly, or an idle thread would keep its last job's session open.
+            # An idle thread must keep nothing of its last job, such as a session.
+            variables = frame.f_locals
             job = [each if isinstance(each, int | None) else weakref.ref(each)
-                   for each in map(frame.f_locals.get, names)]
+                   for each in map(variables.get, names)]
+            if sys.version_info < (3, 13):  # It is a copy, which the frame keeps.
+                variables.clear()
         frame = frame.f_back
     return job

@@ -16,7 +16,7 @@ Tree = Mapping[Any, Any]
 Page = list[tuple[tuple[Subscript, ...], Any]]
 Update = tuple[Any, ...]  # The fields of larch_update, as many as its kind needs.
 Condition = tuple[int, Ref, Value]
-Holder = tuple[int, bool, bool]  # As larch::client::Holder.
+Holder = tuple[int, bool, bool] | tuple[int, bool, bool, bool]  # As larch::client::Holder.
 
 SET, SET_PIECE, SET_EXTRACT, INCREMENT, KILL, ZKILL = range(6)
 EQUALS, HAS_VALUE, NO_VALUE, EXISTS, ABSENT = range(5)

@@ -41,8 +41,10 @@ Object enter(PyObject* self, Args /*none*/) {
   unlock_of(self);
   if (is_entered(self)) call_hook("fail", "(iy)", LARCH_INVALID, "each `with` needs its own call of lock()");
   set_attribute(self, "_entered", Py_True);
-  if (const Object bind = own(PyObject_GetAttrString(self, "_bind")); bind.get() != Py_None)
-    own(or_sleep_at_exit([&] { return PyObject_CallNoArgs(bind.get()); }));
+  const Object bind = own(PyObject_GetAttrString(self, "_bind"));
+  if (bind.get() != Py_None &&
+      own(or_sleep_at_exit([&] { return PyObject_CallNoArgs(bind.get()); })).get() == Py_False)
+    own(try_method(self, "_lock_again").release());
   return Object(Py_NewRef(self));
 }
 

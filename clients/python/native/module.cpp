@@ -46,8 +46,9 @@ client::Holder holder_of(PyObject* fields) {
   unsigned long long id = 0;
   int is_caller = 0;
   int is_scope = 0;
-  if (PyArg_ParseTuple(fields, "Kpp", &id, &is_caller, &is_scope) == 0) throw Raised();
-  return {{id}, is_caller != 0, is_scope != 0};
+  int is_blocked = 0;
+  if (PyArg_ParseTuple(fields, "Kpp|p", &id, &is_caller, &is_scope, &is_blocked) == 0) throw Raised();
+  return {{id}, is_caller != 0, is_scope != 0, is_blocked != 0};
 }
 
 Object open_client(PyObject* /*module*/, Args args) {
@@ -159,8 +160,8 @@ Object bind_to_scope(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
   const client::ActingFor holder(holder_of(args[2]));
-  capi::bind_to_scope(*session_of(self), names.data(), names.size(), mode_of(args[1]));
-  return none();
+  const bool is_held = capi::bind_to_scope(*session_of(self), names.data(), names.size(), mode_of(args[1]));
+  return own(PyBool_FromLong(is_held ? 1 : 0));
 }
 
 Object give_back(PyObject* self, Args args) {

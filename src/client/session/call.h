@@ -63,10 +63,7 @@ struct QueuedCall {
 
   bool behind_failure = false;  // Of a lock call.
   // These are a lock call's own.
-  Instant times_out_at = kNever;     // Once it has been in the line.
-  bool was_held_by_another = false;  // When the session's timeout began there.
-  bool makes_way = false;            // It is being withdrawn, to be asked again.
-  uint32_t withdrawals = 0;
+  bool was_held_by_another = false;  // When the session's timeout began in the line.
   bool cancelling = false;
   bool is_dropped = false;     // Its caller has been told `cancelled`, so a grant is given back.
   bool withdrawn = false;      // As in FailedLocks.

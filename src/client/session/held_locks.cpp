@@ -62,12 +62,15 @@ bool HeldLocks::take_count(Hold& hold, Holder holder) {
   return true;
 }
 
-void HeldLocks::bind_to_scope(const Unlock& grant, HolderId holder) {
+bool HeldLocks::bind_to_scope(const Unlock& grant, HolderId holder) {
+  size_t bound = 0;
   for (const Key& name : grant.names) {
     const auto found = holds(grant.mode).find(name.bytes);
-    if (found != holds(grant.mode).end() && remove_count(found->second, {holder}))
-      add_count(found->second, {holder, true});
+    if (found == holds(grant.mode).end() || !remove_count(found->second, {holder})) continue;
+    add_count(found->second, {holder, true});
+    ++bound;
   }
+  return bound == grant.names.size();
 }
 
 bool HeldLocks::any_rival(std::string_view name, LockMode mode, std::optional<HolderId> holder,

@@ -25,7 +25,7 @@ class HeldLocks {
   bool would_pass_count_limit(const Lock& lock) const;  // Which the cluster can't see, for covered counts.
   // Counts the lock and returns its grant, if all its names are covered. The lease must be certain.
   std::optional<Result> take_covered(const Lock& lock, Holder holder);
-  void bind_to_scope(const Unlock& grant, HolderId holder);  // A bare count of each name.
+  bool bind_to_scope(const Unlock& grant, HolderId holder);  // A bare count of each name, if it has one.
   // Whether the test holds for anybody else who has a lock that conflicts with this one.
   bool any_rival(std::string_view name, LockMode mode, std::optional<HolderId> holder,
                  absl::FunctionRef<bool(HolderId)> test) const;

@@ -17,10 +17,9 @@ struct Holder {
   // The call is a scope's, such as a ScopedLock's. No other holder frees that count, and the scope's end
   // frees no other holder's.
   bool is_scope = false;
+  // The caller sees nothing between making the call and its end, so no other call can count on coming behind.
+  bool is_blocked = false;
 };
-
-// Rather than a thread. The program says when it runs, and so a lock call that is its last is awaited.
-inline bool is_task(HolderId holder) { return holder.value >> 63 == 0; }
 
 // For whom this thread's calls are made: itself, unless it acts for another.
 Holder current_holder();

@@ -24,26 +24,15 @@ void unlist_under(ByLock<std::set<uint64_t>>& index, const Key& name, LockMode m
 void Line::on_made(const QueuedCall& call) {
   if (!call.holder.id || !call.holder.is_caller) return;
   if (call.is<Lock>() && !call.lasting) {
-    last_locks_[call.holder.id] = {call.serial, is_task(call.holder.id)};
+    last_locks_[call.holder.id] = call.serial;
   } else {
     last_locks_.erase(call.holder.id);
   }
 }
 
-bool Line::on_awaited(HolderId holder, uint64_t serial) {
-  const auto found = last_locks_.find(holder);
-  return found != last_locks_.end() && found->second.serial == serial &&
-         !std::exchange(found->second.is_awaited, true);
-}
-
-const Line::LastLock* Line::last_lock_of(const QueuedCall& call) const {
+bool Line::is_last_of_holder(const QueuedCall& call) const {
   const auto found = last_locks_.find(call.holder.id);
-  return found != last_locks_.end() && found->second.serial == call.serial ? &found->second : nullptr;
-}
-
-bool Line::is_awaited(const QueuedCall& call) const {
-  const LastLock* last = last_lock_of(call);
-  return last != nullptr && last->is_awaited;
+  return found != last_locks_.end() && found->second == call.serial;
 }
 
 void Line::on_ended(const QueuedCall& call) {
@@ -113,7 +102,7 @@ bool Line::closes_ring(const QueuedCall& call) const {
   return false;
 }
 
-void Line::enter(QueuedCall call, Instant now, Instant ends, bool rests) {
+void Line::enter(QueuedCall call, Instant now, Instant ends) {
   const uint64_t serial = call.serial;
   Waiter& waiter =
       waiters_.try_emplace(serial, Waiter{*call.command<Lock>(), call.holder.id, now}).first->second;
@@ -121,7 +110,7 @@ void Line::enter(QueuedCall call, Instant now, Instant ends, bool rests) {
   list_under(wanted_, waiter.lock, serial);
   stop_asking(serial, waiter.lock);
   set_end(serial, ends);
-  rests ? void(resting_[waiter.rest = ++rests_] = serial) : void(due_.insert(serial));
+  due_.insert(serial);
 }
 
 void Line::set_end(uint64_t serial, Instant ends) {
@@ -166,7 +155,6 @@ void Line::move(uint64_t serial, uint64_t ahead, const Key* held_name) {
   const LockMode mode = waiter.lock.mode;
   due_.erase(serial);
   ready_.erase(serial);
-  resting_.erase(std::exchange(waiter.rest, 0));
   at_waiters_.erase({std::exchange(waiter.ahead, ahead), serial});
   if (ahead != 0) at_waiters_.emplace(ahead, serial);
   const Key* left = std::exchange(waiter.held_name, held_name);
@@ -199,15 +187,14 @@ void Line::on_any_freed() {
   }
 }
 
-std::optional<uint64_t> Line::take_turn(bool ends_rest) {
+std::optional<uint64_t> Line::take_turn() {
   for (;;) {
     while (!due_.empty()) {
       const uint64_t serial = due_.extract(due_.begin()).value();
       if (!park(serial)) ready_.insert(serial);
     }
-    const bool is_rested = ends_rest && !resting_.empty();
-    if (!asked_for_.empty() || (!is_rested && ready_.empty())) return std::nullopt;
-    const uint64_t serial = is_rested ? resting_.begin()->second : *ready_.begin();
+    if (!asked_for_.empty() || ready_.empty()) return std::nullopt;
+    const uint64_t serial = *ready_.begin();
     if (!park(serial)) return serial;
   }
 }
@@ -227,7 +214,7 @@ std::vector<uint64_t> Line::waiting() const {
 
 std::optional<uint64_t> Line::waiting_of(HolderId holder) const {
   const auto last = last_locks_.find(holder);
-  const auto found = last == last_locks_.end() ? waiters_.end() : waiters_.find(last->second.serial);
+  const auto found = last == last_locks_.end() ? waiters_.end() : waiters_.find(last->second);
   return found != waiters_.end() && found->second.call ? std::optional(found->first) : std::nullopt;
 }
 
@@ -254,8 +241,8 @@ std::optional<QueuedCall> Line::take_unread(uint64_t serial) {
 
 std::optional<uint64_t> Line::unread_of(HolderId holder) const {
   const auto last = last_locks_.find(holder);
-  if (last == last_locks_.end() || !unread_.contains(last->second.serial)) return std::nullopt;
-  return last->second.serial;
+  if (last == last_locks_.end() || !unread_.contains(last->second)) return std::nullopt;
+  return last->second;
 }
 
 }  // namespace larch::client

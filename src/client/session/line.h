@@ -24,32 +24,28 @@ class Line {
 
   // Which calls may wait here.
   void on_made(const QueuedCall& call);
-  bool on_awaited(HolderId holder, uint64_t serial);  // Returns whether that is news.
-  bool is_last_of_holder(const QueuedCall& call) const { return last_lock_of(call) != nullptr; }
-  bool is_awaited(const QueuedCall& call) const;  // And it is its holder's last.
-  void on_ended(const QueuedCall& call);          // For each Lock, wherever it was.
+  bool is_last_of_holder(const QueuedCall& call) const;
+  void on_ended(const QueuedCall& call);  // For each Lock, wherever it was.
 
   bool is_behind_waiter(const QueuedCall& call) const;
   // The first that it is behind, if that has been here since before then and is not asking.
   const QueuedCall* old_waiter_ahead(const QueuedCall& call, Instant since) const;
   bool closes_ring(const QueuedCall& call) const;
-  // One that was withdrawn from the cluster *rests* until take_turn() is told to ask again.
-  void enter(QueuedCall call, Instant now, Instant ends, bool rests);
+  void enter(QueuedCall call, Instant now, Instant ends);
   void on_freed(const Key& name, LockMode mode);
   void on_any_freed();
 
   QueuedCall* find(uint64_t serial);  // If it is here, and not asking.
   std::vector<uint64_t> waiting() const;
   std::optional<uint64_t> waiting_of(HolderId holder) const;
-  size_t resting() const { return resting_.size(); }
-  bool has_turns_due() const { return !ready_.empty() || !resting_.empty(); }
   // The next that nothing of this session's holds up, unless another is asking.
-  std::optional<uint64_t> take_turn(bool ends_rest);
+  std::optional<uint64_t> take_turn();
   bool is_held_up(uint64_t serial) { return park(serial); }
   QueuedCall take_out(uint64_t serial);  // It is then asking, until it ends or enters again.
 
   Instant first_end() const { return ends_.empty() ? kNever : ends_.begin()->first; }
   uint64_t first_to_end() const { return ends_.begin()->second; }
+  Instant end_of(uint64_t serial) const { return waiters_.at(serial).ends; }
   void set_end(uint64_t serial, Instant ends);
 
   // A failure that aborts nobody stays until it is read, in case its holder goes on blind.
@@ -60,10 +56,6 @@ class Line {
 
  private:
   using Serials = ByLock<std::set<uint64_t>>;
-  struct LastLock {
-    uint64_t serial = 0;
-    bool is_awaited = false;
-  };
   struct Waiter {
     Lock lock;
     HolderId holder;
@@ -72,10 +64,8 @@ class Line {
     Instant ends = kNever;
     uint64_t ahead = 0;              // The waiter that it is parked at, or else
     const Key* held_name = nullptr;  // that of its names which is held or being asked for.
-    uint64_t rest = 0;
   };
 
-  const LastLock* last_lock_of(const QueuedCall& call) const;
   uint64_t waiter_ahead(const Lock& lock, uint64_t serial) const;
   bool is_asked_for(std::string_view name, LockMode mode) const;
   bool park(uint64_t serial);
@@ -84,7 +74,7 @@ class Line {
   void stop_asking(uint64_t serial, const Lock& lock);
 
   const HeldLocks& locks_;
-  std::unordered_map<HolderId, LastLock> last_locks_;  // Unanswered or unread, with no call behind them.
+  std::unordered_map<HolderId, uint64_t> last_locks_;  // Unanswered or unread, with no call behind them.
   std::map<uint64_t, Waiter> waiters_;
   std::map<uint64_t, QueuedCall> unread_;
   Serials wanted_;
@@ -96,8 +86,6 @@ class Line {
   std::set<std::pair<uint64_t, uint64_t>> at_waiters_;  // The one ahead, and itself.
   std::set<uint64_t> due_;                              // For a look.
   std::set<uint64_t> ready_;
-  std::map<uint64_t, uint64_t> resting_;  // By Waiter::rest, which is the order in which they began to.
-  uint64_t rests_ = 0;
 };
 
 }  // namespace larch::client

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <set>
-#include <utility>
+#include <tuple>
 
-#include "client/session/holder.h"
-#include "wire/commands.h"
+#include "client/session/held_locks.h"
 
 namespace larch::client {
 
@@ -13,18 +12,18 @@ namespace larch::client {
 class Refusals {
  public:
   void on_failed(const Lock& lock, HolderId holder);
-  void on_granted(const Lock& lock, HolderId holder);
+  // It has gone on to other work, so only those stay that another holder has now.
+  void on_granted(HolderId holder, const HeldLocks& held);
 
-  bool has(HolderId holder, const Key& name, LockMode mode) const { return has({holder, mark(name, mode)}); }
-  void forget(HolderId holder, const Key& name, LockMode mode) { forget({holder, mark(name, mode)}); }
+  bool has(HolderId holder, const Key& name, LockMode mode) const { return has({holder, name, mode}); }
+  void forget(HolderId holder, const Key& name, LockMode mode) { forget({holder, name, mode}); }
   // Of its last lock call, whatever the names.
-  bool has_last(HolderId holder) const { return has({holder, 0}); }
-  void forget_last(HolderId holder) { forget({holder, 0}); }
+  bool has_last(HolderId holder) const { return has({holder, {}, {}}); }
+  void forget_last(HolderId holder) { forget({holder, {}, {}}); }
 
  private:
-  using Entry = std::pair<HolderId, size_t>;
+  using Entry = std::tuple<HolderId, Key, LockMode>;
 
-  static size_t mark(const Key& name, LockMode mode);
   bool has(const Entry& entry) const { return newer_.contains(entry) || older_.contains(entry); }
   void forget(const Entry& entry);
 

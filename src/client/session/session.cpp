@@ -417,7 +417,7 @@ QueuedCall Session::take_front() {
     locks_.on_granted(*lock, result, call.serial, call.is_orphan, call.holder);
     // Its caller may never see the grant.
     call.cancelling ? refusals_.on_failed(*lock, call.holder.id)
-                    : refusals_.on_granted(*lock, call.holder.id);
+                    : refusals_.on_granted(call.holder.id, locks_);
   }
   if (call.lock_steps.empty()) return call;
   locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan, call.holder);
@@ -453,8 +453,8 @@ bool Session::passes_count_limit(const Call& call) const {
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
   for (const Instant due :
-       {resume_at_, cancel_at_, confirm_at_, keep_turn_at_, line_due_, batches_ > 0 ? hold_until_ : kNever,
-        phase_ == Phase::open ? lease_.sure_until() : kNever,
+       {resume_at_, cancel_at_, confirm_at_, keep_turn_at_, line_.first_end(),
+        batches_ > 0 ? hold_until_ : kNever, phase_ == Phase::open ? lease_.sure_until() : kNever,
         phase_ == Phase::opening ? lease_.open_due() : kNever}) {
     if (due > now) when = std::min(when, due);
   }

@@ -78,7 +78,6 @@ class Session {
   void hear(const Receipt& receipt, Status status);
   void hear_warning(uint64_t serial) { unheard_warnings_.erase(serial); }
   void begin_wait();
-  void on_awaited(uint64_t serial);  // The caller can make no other call meanwhile.
   bool has_lock_in_doubt() { return undecided_locks_ > 0 || failed_locks_.remain() || is_caller_in_line(); }
   uint64_t writes_made() const { return writes_made_; }
   size_t count_of(const Key& name, LockMode mode) const { return locks_.count_of(name, mode); }
@@ -88,7 +87,7 @@ class Session {
   // The same, but its callback always does, with `cancelled`. The program need not read that, and a grant
   // that was on its way is given back.
   void drop_lock(uint64_t serial);
-  void bind_to_scope(const Unlock& grant) { locks_.bind_to_scope(grant, caller().id); }
+  bool bind_to_scope(const Unlock& grant) { return locks_.bind_to_scope(grant, caller().id); }
   void keep_turn_until(Instant end);
   void abandon();
   void silence() { silent_ = true; }  // No callback of the program's follows.
@@ -206,14 +205,11 @@ class Session {
   bool starves_waiter(const Call& call) const;
   void leave_line();
   void rejoin(uint64_t serial);
-  static void note_timeout(Call& call, Instant start);
   Instant end_of_wait(Call& call, Instant now) const;
-  bool take_back();
   bool step_aside();  // The first call does, if it must and can.
   void end_wait(uint64_t serial, Result failure);
   void on_wait_over(uint64_t serial, Instant now);
   void move_line(Instant now);
-  Instant make_way(Instant now);
 
   // In session_unlocks.cpp.
   bool is_stray(const Key& name, LockMode mode, HolderId holder) const;
@@ -291,8 +287,6 @@ class Session {
   FailedLocks failed_locks_;
   Refusals refusals_;
   Line line_{locks_};
-  Instant rest_until_;  // Of the calls in the line that were withdrawn.
-  Instant line_due_ = kNever;
   std::set<uint64_t>
       unheard_warnings_;  // The grants whose tickets have yet to tell the program of an expiry.
   std::vector<std::weak_ptr<const RestoreWarning>> unrepaired_;  // Of the grants in open transactions.

@@ -22,7 +22,7 @@ void Session::note_failure(Call& call, bool was_aborted) {
 
 void Session::on_lock_failed(Call& call, const std::deque<Call>::iterator& behind) {
   if (call.failure_noted) return;
-  if (line_.is_awaited(call)) {
+  if (call.holder.is_blocked && line_.is_last_of_holder(call)) {
     refusals_.on_failed(*call.command<Lock>(), call.holder.id);
     return line_.keep_unread(call);
   }

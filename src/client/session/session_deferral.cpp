@@ -54,7 +54,7 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
 
 std::optional<Result> Session::take_covered(const Lock& lock, Holder holder) {
   std::optional<Result> grant = locks_.take_covered(lock, holder);
-  if (grant) refusals_.on_granted(lock, holder.id);
+  if (grant) refusals_.on_granted(holder.id, locks_);
   return grant;
 }
 
@@ -124,9 +124,6 @@ void Session::settle(Call& call) {
     command = simplest_form(batch_for(std::move(command), call.holder));
   } else if (auto* commit = std::get_if<Commit>(&command)) {
     call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks, call.holder));
-  } else if (call.times_out_at != kNever) {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(call.times_out_at - core_.now());
-    std::get<Lock>(command).timeout = std::max(left, 0ms);
   }
   if (frees_every_lock(command)) call.frees = locks_.take_spans_to_free();
 }

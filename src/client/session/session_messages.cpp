@@ -129,13 +129,12 @@ void Session::send_requests(Instant now) {
     if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<RestoreWarning>()) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;
-    const bool is_cancelled = call.cancelling || call.makes_way;
     if (!call.result && !call.in_flight) {
       if (!core_.can_send(*this)) return;
       send_request(now, call);
-      if (is_cancelled) cancel_at_ = {};
+      if (call.cancelling) cancel_at_ = {};
     }
-    if (is_cancelled && !call.result && now >= cancel_at_) {
+    if (call.cancelling && !call.result && now >= cancel_at_) {
       core_.send(wire::Cancel{credentials_, call.number});
       if (cancel_at_ == Instant{}) cancelled_at_ = now;
       cancel_at_ = now + std::clamp((now - cancelled_at_) / 2, kCancelPeriod, kLongestCancelPeriod);

@@ -4,10 +4,9 @@
 // Such a call can't wait in the queue, where the holder's unlock would be behind it. So it steps aside into
 // a line, but only while its own holder has made no later call, which would otherwise pass it.
 //
-// A call that waits for another session holds up the queue too. If its holder awaits it, it is withdrawn
-// into the line when others' calls arrive, and asks again behind them. Its failure aborts none of them.
+// A call that waits for another session does hold up the queue, since it would else lose its place in the
+// cluster's. journal/holders.md has the attempt.
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/parts.h"
@@ -16,12 +15,6 @@
 
 namespace larch::client {
 namespace {
-
-// A withdrawal loses the call's place in the cluster's queue. So every second stay is twice as long, every
-// fourth four times, and so on: the others seldom wait long, and a slow queue is got through in the end.
-constexpr Duration kShortestStay = 10ms;
-constexpr int kMostDoublings = 7;
-constexpr Duration kLongestRest = 100ms;
 
 Result held_by_another(Status status, const std::string& more = "") {
   return Result::failure(status, "another thread or task of this session holds that lock" + more);
@@ -61,10 +54,6 @@ Result Session::refusal_to_wait(const Call& call) {
                          "while it blocks an event loop");
 }
 
-void Session::on_awaited(uint64_t serial) {
-  if (line_.on_awaited(caller().id, serial)) core_.schedule(*this);
-}
-
 // The caller is about to make a call, which must not pass its own lock call.
 void Session::leave_line() {
   const Holder holder = caller();
@@ -81,50 +70,33 @@ void Session::leave_line() {
 
 // From here on it is as any other lock call.
 void Session::rejoin(uint64_t serial) {
+  const Instant ends = line_.end_of(serial);
+  Call call = line_.take_out(serial);
+  if (auto& timeout = std::get<Lock>(std::get<Command>(call.work)).timeout)
+    timeout = std::max(std::chrono::ceil<std::chrono::milliseconds>(ends - core_.now()), 0ms);
   ++undecided_locks_;
-  enqueue(line_.take_out(serial));
-}
-
-void Session::note_timeout(Call& call, Instant start) {
-  const auto& timeout = call.command<Lock>()->timeout;
-  if (timeout && call.times_out_at == kNever)
-    call.times_out_at = start + std::min<std::chrono::milliseconds>(*timeout, kLongestTimedWait);
+  enqueue(std::move(call));
 }
 
 // A wait for a holder that awaits the waiter can't be seen, so one with no timeout ends at the session's.
 Instant Session::end_of_wait(Call& call, Instant now) const {
-  note_timeout(call, now);
+  if (const auto& timeout = call.command<Lock>()->timeout)
+    return now + std::min<std::chrono::milliseconds>(*timeout, kLongestTimedWait);
   call.was_held_by_another = is_held_by_another(call);
-  if (call.times_out_at != kNever || !options_.give_up_after) return call.times_out_at;
+  if (!options_.give_up_after) return kNever;
   return now + std::clamp<Duration>(*options_.give_up_after, 1ms, kLongestTimedWait);
 }
 
-// Whether the first call was withdrawn for the others' sake. If so, it is as if it had never been sent.
-bool Session::take_back() {
-  Call& call = calls_.front();
-  if (!call.makes_way || call.cancelling || !call.result || call.result->status != Status::cancelled)
-    return false;
-  confirmed_ = std::exchange(call.number, {});
-  note_timeout(call, call.sent_at);
-  call.result.reset();
-  call.makes_way = call.settled = false;
-  waiting_since_ = kNever;
-  const Duration rest = std::min<Duration>(kShortestStay * ++call.withdrawals, kLongestRest);
-  rest_until_ = core_.now() + rest / static_cast<int64_t>(line_.resting() + 1);
-  return true;
-}
-
 bool Session::step_aside() {
-  const bool is_withdrawn = take_back();
   Call& call = calls_.front();
   if (call.result || ended() || !call.is<Lock>() || !line_.is_last_of_holder(call)) return false;
-  if (!is_withdrawn && !is_held_by_another(call) && !line_.is_behind_waiter(call)) return false;
+  if (!is_held_by_another(call) && !line_.is_behind_waiter(call)) return false;
 
   const uint64_t serial = call.serial;
   const bool closes_ring = line_.closes_ring(call);
   const Instant ends = end_of_wait(call, core_.now());
   --undecided_locks_;
-  line_.enter(take_out_front(), core_.now(), ends, is_withdrawn);
+  line_.enter(take_out_front(), core_.now(), ends);
   if (closes_ring) end_wait(serial, held_by_another(Status::deadlock, ", and waits for one of the caller's"));
   return true;
 }
@@ -141,7 +113,7 @@ void Session::end_wait(uint64_t serial, Result failure) {
 
 void Session::on_wait_over(uint64_t serial, Instant now) {
   Call& call = *line_.find(serial);
-  if (call.times_out_at != kNever) {
+  if (call.command<Lock>()->timeout) {
     if (!line_.is_held_up(serial)) return rejoin(serial);  // Only the cluster knows whether it is free.
     return end_wait(serial, Result::failure(Status::lock_timeout, "the lock was not granted in time"));
   }
@@ -155,27 +127,7 @@ void Session::move_line(Instant now) {
     for (const uint64_t serial : line_.waiting()) rejoin(serial);
   }
   while (line_.first_end() <= now) on_wait_over(line_.first_to_end(), now);
-  if (const auto serial = line_.take_turn(now >= rest_until_)) rejoin(*serial);
-  line_due_ = std::min(line_.first_end(), make_way(now));
-  if (line_.resting() > 0 && rest_until_ > now) line_due_ = std::min(line_due_, rest_until_);
-}
-
-// Withdraws a lock call that keeps others waiting, or returns when to.
-Instant Session::make_way(Instant now) {
-  if (calls_.empty() || (calls_.size() == 1 && barriers_.empty() && !line_.has_turns_due())) return kNever;
-  Call& call = calls_.front();
-  const auto* lock = call.command<Lock>();
-  if (lock == nullptr || !call.number || call.makes_way || lock->timeout == 0ms || !line_.is_awaited(call))
-    return kNever;
-  const Duration stay =
-      kShortestStay * (1 << std::min(std::countr_zero(call.withdrawals + 1), kMostDoublings));
-  const Instant due =
-      call.sent_at + 2 * core_.quickest_trip() + stay / static_cast<int64_t>(line_.resting() + 1);
-  if (now < due) return due;
-  call.makes_way = true;
-  cancel_at_ = {};
-  core_.schedule(*this);
-  return kNever;
+  if (const auto serial = line_.take_turn()) rejoin(*serial);
 }
 
 }  // namespace larch::client

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 import time
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from multiprocessing.pool import ThreadPool
@@ -193,8 +194,7 @@ def test_a_holders_unlock_is_not_taken_for_that_of_anothers_failed_lock(larch, i
             await db.lock(name, 0)
 
         await db.lock(CHART)
-        # The first is not awaited by its holder, and so aborts what is behind it.
-        calls = [asyncio.create_task(db.lock(("BUSY",), 0)), asyncio.create_task(lock(CHART))]
+        calls = [asyncio.create_task(lock(name)) for name in (("BUSY",), CHART)]
         await asyncio.sleep(0)
         await db.unlock(CHART)
         ends = await asyncio.gather(*calls, return_exceptions=True)
@@ -274,37 +274,47 @@ def test_a_transactions_unlocks_are_its_own_threads(db, fails):
     assert db.try_lock(ORDERS)
 
 
-@pytest.mark.parametrize("ends_by", ["grant", "cancellation", "timeout"])
-def test_a_wait_for_another_session_neither_stalls_nor_aborts_the_others(larch, in_asyncio, other, ends_by):
-    async def work(db):
-        async def wait():
-            await db.lock(CHART, 1 if ends_by == "timeout" else None)
+def test_a_blocking_lock_call_that_fails_aborts_no_other_thread(db, other):
+    other.lock(CHART)
+    with ThreadPoolExecutor(1) as pool:
+        wait = pool.submit(db.try_lock, CHART, 1)
+        while not wait.done():
+            db.increment(("N",))
+    assert not wait.result()
 
-        waiter = asyncio.create_task(wait())
-        for _ in range(20):
-            await settle(db)
-        if ends_by != "timeout":
-            waiter.cancel() if ends_by == "cancellation" else other.unlock(CHART)
-        while not waiter.done():
-            await asyncio.gather(settle(db), settle(db))
-        if ends_by == "grant":
-            assert not waiter.exception() and not other.try_lock(CHART)
-        else:
-            assert waiter.cancelled() or isinstance(waiter.exception(), larch.LockTimeout)
+
+def test_a_helper_coroutines_lock_guards_the_write_that_is_gathered_with_it(larch, in_asyncio, other):
+    async def work(db):
+        async def take():
+            await db.lock(CHART, 0.2)
+
+        return await asyncio.gather(take(), db.set(ORDERS, 1), return_exceptions=True)
 
     other.lock(CHART)
-    in_asyncio(work)
+    assert [type(end) for end in in_asyncio(work)] == [larch.LockTimeout, larch.Aborted]
 
 
-def test_a_free_chart_is_granted_while_another_is_awaited(db, other):
-    other.lock([("BED", 1), ("BED", 2)])
-    with ThreadPoolExecutor(2) as pool:
-        waits = [pool.submit(db.lock, ("BED", number)) for number in (1, 2)]
-        for _ in range(20):
-            db.increment(("N",))
-        for number in 2, 1:
-            other.unlock(("BED", number))
-            waits[number - 1].result(60)
+def test_a_with_whose_lock_was_freed_before_it_began_locks_again(db, other):
+    grant = db.lock([CHART, ("BED",)])
+    in_thread(lambda: db.unlock(CHART))
+    with grant:
+        assert not other.try_lock(CHART)
+    assert other.try_lock([CHART, ("BED",)])
+
+
+def test_a_holder_that_has_gone_on_to_other_locks_can_be_handed_one_that_it_was_refused(db, other):
+    with other.lock(CHART):
+        assert not db.try_lock(CHART)
+    db.lock(("BED",))
+    in_thread(lambda: db.lock(CHART))
+    db.unlock([CHART, ("BED",)])
+    assert other.try_lock(CHART)
+
+
+def test_an_idle_pool_keeps_no_session_open(larch, shared, other):
+    with ThreadPool(1) as pool:
+        assert pool.apply(lambda db: db.try_lock(CHART), [larch.connect(shared.agents[0].socket)])
+        assert other.try_lock(CHART, 60)
 
 
 @pytest.mark.parametrize("held_by", ["nobody", "a task", "another session"])
@@ -356,8 +366,25 @@ def test_readers_that_relieve_each_other_let_another_sessions_editor_in(db, othe
     promised(not has_passed)
 
 
-@known_issue("under `gather`, the same call would have its maker's writes behind it")
-def test_a_lock_call_that_runs_as_a_task_aborts_no_other_task(larch, in_asyncio, other):
+@known_issue("its items run one after another in one job")
+def test_so_is_each_item_of_a_thread_pools_map(db):
+    with ThreadPool(1) as pool:
+        promised(sum(pool.map(lambda _: db.try_lock(CHART), range(40))) == 1)
+
+
+@known_issue("nothing may be sent behind a lock call, and one that is withdrawn loses its place")
+def test_a_wait_for_another_session_holds_up_no_other_thread(db, other, shared):
+    other.lock(CHART)
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(db.lock, CHART)
+        wait_for(lambda: len(shared.listing("locks")) == 2)
+        has_saved = not futures.wait([pool.submit(db.set, ("N",), 1)], timeout=2).not_done
+        other.unlock(CHART)
+    promised(has_saved)
+
+
+@known_issue("under `gather`, the same calls would be a lock and its write")
+def test_a_tasks_failed_lock_call_aborts_no_other_task(larch, in_asyncio, other):
     async def work(db):
         async def save():
             await db.set(("N",), 1)
