@@ -6,6 +6,6 @@
 
 **Cause.** A new archive begins at the log's present end, though the servers still keep the log for the old one.
 
-**Not fixed,** for lack of time. [A question that begins before the record](stopped-archive-lists-nobody.md) gets a warning, and one that lies after the old record exits 3. But a new archive should begin with the oldest entry that the servers keep for any, and a `--since` before the record should exit 3.
+**Fix.** A `--since` before the record exits 3, as [a time after it](stopped-archive-lists-nobody.md) does. **Still open:** the reads in between are in neither record. A new archive should begin with the oldest entry that the servers keep for any.
 
-**Test.** `test_a_read_between_two_folders_is_listed_or_is_a_gap` is an expected failure.
+**Test.** `test_a_read_between_two_folders_is_listed_or_is_a_gap`, in `tests/process/gateways/test_access.py`.

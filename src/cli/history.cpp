@@ -287,7 +287,7 @@ void show_accesses(const AccessArguments& arguments) {
     throw std::runtime_error(
         fmt::format("the record lacks the seal {}. Unless that is older than it keeps, it has been changed",
                     *unfound.begin()));
-  if (has_lost_past && !arguments.check && arguments.since <= begins) ++gaps;
+  if (arguments.since ? *arguments.since < begins : has_lost_past && !arguments.check) ++gaps;
   if (gaps > 0) throw CLI::RuntimeError(kRecordHasGap);
 }
 
@@ -311,7 +311,7 @@ void add_access(CLI::App& larch) {
     arguments->until = time;
   })->excludes(check);
   command.add_flag("--json", arguments->as_json, "Print one JSON object a line")->excludes(check);
-  command.footer("Exits 1 if what it reads has been changed, and 3 if it has a gap, or ends too early.");
+  command.footer("Exits 1 if what it reads has been changed, and 3 if it lacks a time that is asked for.");
   command.callback([arguments] { show_accesses(*arguments); });
 }
 

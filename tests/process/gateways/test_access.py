@@ -16,7 +16,6 @@ import pytest
 
 from archiving import archiving, as_text
 from cluster import LARCH, larch, wait_for
-from known_issues import known_issue, promised
 
 AUDIT = '\n[audit]\ncharts = ["^PAT", "^OR(100)"]\n'
 
@@ -68,7 +67,6 @@ def test_a_time_that_the_archive_has_not_reached_is_never_answered_with_nobody(c
         assert answer.returncode == 0 and "can be listed" not in answer.stderr
 
 
-@known_issue("a new folder's record begins at the present, and only a warning says so")
 def test_a_read_between_two_folders_is_listed_or_is_a_gap(cluster, archive, folder):
     since = archive.catch_up()
     archive.stop()
@@ -78,7 +76,7 @@ def test_a_read_between_two_folders_is_listed_or_is_a_gap(cluster, archive, fold
     with archiving(cluster, folder / "new") as new:
         new.catch_up()
     answer = larch("access", "^PAT(7)", "--since", since, "--from", new.backups, check=False)
-    promised(answer.returncode == 3 or "read ^PAT(7)" in answer.stdout)
+    assert answer.returncode == 3 or "read ^PAT(7)" in answer.stdout
 
 
 @pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
