@@ -396,3 +396,12 @@ def test_a_tasks_failed_lock_call_aborts_no_other_task(larch, in_asyncio, other)
 
     other.lock(CHART)
     in_asyncio(work)
+
+
+@known_issue("it looks like a stray from a `finally`")
+def test_a_holder_that_was_just_refused_a_lock_can_be_handed_it_and_free_it_in_a_list(db, other):
+    db.lock(("BED",))
+    in_thread(lambda: db.lock(CHART))
+    assert not db.try_lock(CHART)
+    db.unlock([CHART, ("BED",)])
+    promised(other.try_lock(CHART))
