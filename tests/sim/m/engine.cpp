@@ -310,7 +310,10 @@ void SimulatedEngine::check_while_idle() {
   shown.clear();
   memory.printed.clear();
   if (unanswered > 0 || caller->session().state() != SessionState::live) return;
-  if (history.has_berth(caller->diary())) timeline.fail("job {} has kept a berth", job);
+  // An unlock may have been answered from escrow.
+  const Diary& diary = caller->diary();
+  if (history.has_berth(diary) && diary.unlocks_applied >= diary.unlocks_sent)
+    timeline.fail("job {} has kept a berth", job);
   for (const Key& name : names_used) {
     const size_t count = caller->session().count_of(name, LockMode::exclusive);
     if (count == memory.locks.count(name)) continue;
