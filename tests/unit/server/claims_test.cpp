@@ -127,7 +127,15 @@ TEST_F(Chains, ATurnThatEndsUntrueDoomsOnlyThoseBehindIt) {
   EXPECT_EQ(begin_turns(), Values{"8"});
 }
 
-TEST_F(Chains, SoDoesALoggedWriteThatFails) {
+TEST_F(Chains, AreNarrowedForAsLongAsNoTurnGetsThrough) {
+  for (uint64_t session = 1; session <= 100; ++session) ask_as_run({session});
+  for (const size_t width : {32, 16, 8, 4, 2, 2}) {
+    EXPECT_EQ(begin_turns().size(), width);
+    claims.on_failed({header});
+  }
+}
+
+TEST_F(Chains, ALoggedWriteThatFailsDoomsAllThatRestOnIt) {
   for (uint64_t session = 1; session <= 2; ++session) ask_as_run({session});
   begin_turns();
   claims.on_failed({Span::node(Key::of("OTHER", 0))});

@@ -1,0 +1,27 @@
+# In overload, each late turn doomed 32 others, and their tries made the next one late
+
+**Found by** the story `Overload.AllSignOnAtOnce`, which fell to 9.0 sign-ons a second, for a bound of 10.8.
+
+**How it showed.** For each sign-on that applied, about ten tries were refused at the header, and four were late. The other stories of overload passed on half their seeds or fewer.
+
+**Cause.** A chain's window never fell below 32. On a full leader those turns queue for a good part of a second, so one soon misses the second that it read, and dooms the rest. The sign-on had probably been tipped over by [the rule that writes follow output](../writes-follow-output.md), which gives it one more commit. Switching off this release's changes to reads made no difference.
+
+**Fix.** Doom halves the window down to the number of turns that came true since the last doom, if that is under 32. A slow line on idle machines gets many through, and so keeps its width.
+
+Eight seeds of each story, in the simulator:
+
+| The least window | Sign-ons a second | Recover from starvation in 12 s | Pass at twice the peak |
+|---|---|---:|---:|
+| 32 | 6.6 to 9.0 | 4 | 3 |
+| 8 | 8.5 to 9.8 | 4 | 5 |
+| 3 | 12.6 to 13.5 | 5 | 6 |
+| **As many as came true, and 2** | 12.6 to 13.4 | 6 | 7 |
+| Half as many | 13.1 to 13.7 | 5 | 7 |
+
+**What failed.** Repeating a doomed try's claim, and never cutting a turn at a second's end, together changed nothing that 16 seeds could show. Nor did making a claim with several counters wait for room at each narrow one. The leader's strain would be a more direct sign, but the simulator has none, so it was not tried.
+
+**Tests.** `Chains.AreNarrowedForAsLongAsNoTurnGetsThrough`, and that story.
+
+**Cost.** Of 110 stories of crowds and the hospital, three changed. The worst, a crowd beside runs that end with a record locked, fell from 1,235 to 1,139 adds a second, and its longest wait from 447 to 255 ms. It was not measured on real M.
+
+**Open.** Recovery from starvation still takes 5 s on some seeds and over 12 on others.
