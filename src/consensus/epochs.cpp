@@ -30,10 +30,15 @@ Index RaftImpl::known_commit() const {
                    log_.contains(noted) ? noted.index : Index{}});
 }
 
+Index RaftImpl::commit_heard_of() const {
+  return log_.contains(others_commit_) ? others_commit_.index : Index{};
+}
+
 // If those voters' disks are what they seem, the best log and the deposits do.
 bool RaftImpl::lacks_no_write(const std::vector<ServerId>& sound) const {
+  const Index committed = std::max(known_commit(), commit_heard_of());
   if (is_fenced())
-    return hold_every_write(log_.membership(), log_.membership_index() <= known_commit(), sound, testimony_);
+    return hold_every_write(log_.membership(), log_.membership_index() <= committed, sound, testimony_);
   return !are_enough(Enough::to_commit, log_.membership(),
                      [&](const Member& member) { return std::ranges::count(sound, member.id) == 0; });
 }
@@ -57,9 +62,8 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
       is_fenced() ? promoted(log_.membership(), writes_.forcing().present) : log_.membership().reinstated();
   next.promotion = promotion();
 
-  const Index heard = log_.contains(others_commit_) ? others_commit_.index : Index{};
   // The first entry has the founders.
-  const Index committed = std::max({known_commit(), heard, before.committed, Index{1}});
+  const Index committed = std::max({known_commit(), commit_heard_of(), before.committed, Index{1}});
   const bool cuts = must_begin_at_commit(winner.tally);
   const bool keeps_all = !cuts || planted(Bug::keep_uncommitted_in_epoch);
   const EntryId follows = keeps_all ? log_.last() : log_.id_at(std::min(committed, log_.last().index));

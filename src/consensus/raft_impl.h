@@ -278,6 +278,7 @@ class RaftImpl {
 
   // epochs.cpp
   Index known_commit() const;
+  Index commit_heard_of() const;
   bool lacks_no_write(const std::vector<ServerId>& sound) const;
   bool must_begin_at_commit(const Tally& tally) const;
   std::optional<Membership> begin_epoch(const Candidate& winner);

@@ -3,6 +3,8 @@
 import shutil
 
 from cluster import larch, wait_for
+from known_issues import known_issue, promised
+from witnesses import mirror_of
 
 
 def cut_power(cluster, *servers):
@@ -22,6 +24,29 @@ def install_again(cluster, server):
 def advice_or_leader(cluster, words):
     status = cluster.status()
     return status["leader"] or any(words in server["advice"] for server in status["servers"])
+
+
+@known_issue("a server that is put back with its witness passes for current")
+def test_no_agent_is_served_from_before_what_it_has_seen(cluster, folder):
+    first, (behind, reverted) = cluster.leader(), cluster.followers()
+    cluster.client("set", "^DOSE", "10 mg")
+    cluster.admin("verify")
+    reverted.kill()
+    witness = next((cluster.folder / "witness").glob(f"*-{reverted.id}.witness"))
+    memory = {path: path.read_bytes() for path in (witness, mirror_of(witness)) if path.exists()}
+    shutil.copytree(reverted.data, folder / "snapshot")
+    behind.kill()
+    reverted.start()
+    cluster.client("set", "^DOSE", "5 mg")
+    for server in first, reverted:
+        server.kill()
+    shutil.rmtree(reverted.data)
+    shutil.copytree(folder / "snapshot", reverted.data)
+    for path, old in memory.items():
+        path.write_bytes(old)
+    for server in behind, reverted:
+        server.start()
+    promised(cluster.client("get", "^DOSE", check=False) != "10 mg")
 
 
 def test_a_folder_that_is_formed_again_counts_as_a_lost_disk(cluster, folder):

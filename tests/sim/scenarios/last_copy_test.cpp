@@ -41,8 +41,11 @@ class LastCopy : public PromotionStory {
   }
   void promote_the_second_site() {
     lose("main");
-    allows_last_resort_ = true;  // The tiebreaker may know that the main site went on alone.
-    ASSERT_TRUE(promote("standby"));
+    if (!promote("standby")) {
+      EXPECT_THAT(refusal_, HasSubstr("through a change of members"));
+      allows_last_resort_ = true;
+      ASSERT_TRUE(promote("standby"));
+    }
     world().network().mend_all();
     revive("main");
   }
@@ -400,7 +403,9 @@ TEST_P(LastCopy, TheHeirsListWhatTheyGiveUpThoughTheOldSiteNeverReturns) {
 }
 
 TEST_P(LastCopy, HeirsThatHaveRebootedStillKnowWhatWasCommitted) {
-  begin(laid_out("vvv|vv|t"));
+  sim::Setup setup = laid_out("vvv|vv|t");
+  setup.format = consensus::kFormatOfProofs - 1;  // Or they would keep their whole log.
+  begin(setup);
   Writer& writer = add_writer(0);
   const Key key = write(writer);
   ASSERT_TRUE(succeeds(writer));

@@ -342,7 +342,7 @@ void PromotionStory::check_lists() {
   for (const auto& [key, when] : acknowledged) {
     if (keys.contains(key)) continue;
     timeline().tally("writes lost");
-    if (was_to_lose_nothing())
+    if (!failed() && was_to_lose_nothing())
       timeline().fail("{} is lost by a promotion that was to lose nothing", format_reference(key));
     if (!listed.contains(key)) found.unlisted.insert(key);
   }
