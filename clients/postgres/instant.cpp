@@ -51,7 +51,60 @@ larch::Session session_on(const Server& server) {
   return sessions.emplace(server, client.start_session({.give_up_after = server.timeout})).first->second;
 }
 
+std::shared_ptr<Instants> instants_of(Snapshot snapshot, const std::shared_ptr<Instants>& if_new) {
+  Backend& own = backend();
+  if (const auto found = own.by_snapshot.find(snapshot); found != own.by_snapshot.end()) return found->second;
+  release_snapshots(/*only_unused=*/true);
+  FDW_CHECK(snapshot != nullptr && snapshot->copied);
+  postgres([&] { RegisterSnapshotOnOwner(snapshot, TopTransactionResourceOwner); });
+  return own.by_snapshot[snapshot] = if_new ? if_new : std::make_shared<Instants>();
+}
+
+// The statement in which the library was loaded, and which so began before the hooks.
+struct FirstStatement {
+  FirstStatement() { current = this; }
+  ~FirstStatement() { current = nullptr; }
+  FirstStatement(const FirstStatement&) = delete;
+  FirstStatement& operator=(const FirstStatement&) = delete;
+
+  static inline const FirstStatement* current = nullptr;
+  Portal portal = ActivePortal;
+  std::shared_ptr<Instants> instants = std::make_shared<Instants>();
+};
+
+Snapshot of_outermost_query = nullptr;
+ExecutorRun_hook_type next_run = nullptr;
+ExecutorFinish_hook_type next_finish = nullptr;
+
+// `work` must have nothing to destroy.
+template <class Work>
+void as_part_of(const QueryDesc* query, const Work& work) {
+  if (of_outermost_query != nullptr) return work();
+  of_outermost_query = query->estate->es_snapshot;
+  PG_TRY();
+  work();
+  PG_FINALLY();
+  of_outermost_query = nullptr;
+  PG_END_TRY();
+}
+
 }  // namespace
+
+void hook_executor() {
+  next_run = ExecutorRun_hook != nullptr ? ExecutorRun_hook : standard_ExecutorRun;
+  next_finish = ExecutorFinish_hook != nullptr ? ExecutorFinish_hook : standard_ExecutorFinish;
+  ExecutorRun_hook = [](QueryDesc* query, ScanDirection direction, uint64 count, bool once) {
+    as_part_of(query, [&] { next_run(query, direction, count, once); });
+  };
+  ExecutorFinish_hook = [](QueryDesc* query) { as_part_of(query, [&] { next_finish(query); }); };
+  // Each statement of a script has its own instant.
+  if (ActivePortal == nullptr || ActivePortal->commandTag == CMDTAG_DO ||
+      ActivePortal->commandTag == CMDTAG_CALL)
+    return;
+  MemoryContext before = MemoryContextSwitchTo(ActivePortal->portalContext);
+  entry([] { make_in_context<FirstStatement>(); });
+  MemoryContextSwitchTo(before);
+}
 
 larch::Result await(larch::Ticket& ticket) {
   for (;;) {
@@ -108,11 +161,16 @@ std::shared_ptr<Instants> Instants::of(Snapshot snapshot) {
   Backend& own = backend();
   if (IsolationUsesXactSnapshot())
     return own.of_transaction ? own.of_transaction : own.of_transaction = std::make_shared<Instants>();
-  if (const auto found = own.by_snapshot.find(snapshot); found != own.by_snapshot.end()) return found->second;
-  release_snapshots(/*only_unused=*/true);
-  FDW_CHECK(snapshot != nullptr && snapshot->copied);
-  postgres([&] { RegisterSnapshotOnOwner(snapshot, TopTransactionResourceOwner); });
-  return own.by_snapshot[snapshot] = std::make_shared<Instants>();
+  std::shared_ptr<Instants> outer;
+  if (const FirstStatement* first = FirstStatement::current;
+      first != nullptr && first->portal->status == PORTAL_ACTIVE) {
+    outer = first->instants;
+  } else if (of_outermost_query != nullptr) {
+    outer = instants_of(of_outermost_query, nullptr);
+  }
+  // A cursor that a function returns is later the outermost query, under its own snapshot.
+  const std::shared_ptr<Instants> its_own = instants_of(snapshot, outer);
+  return outer ? outer : its_own;
 }
 
 }  // namespace larch_fdw

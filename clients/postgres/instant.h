@@ -32,8 +32,8 @@ class Instant {
 // Throws if the call fails, or if the statement is cancelled meanwhile.
 larch::Result await(larch::Ticket& ticket);
 
-// Invariant: whatever runs under one of PostgreSQL's snapshots reads one instant of each server, and a new
-// snapshot gets a new one. Under REPEATABLE READ, a whole transaction is one.
+// Invariant: the outermost query that is running reads one instant of each server, with all that it calls,
+// and one with a new snapshot gets a new one. Under REPEATABLE READ, a whole transaction is one.
 class Instants {
  public:
   static std::shared_ptr<Instants> of(Snapshot snapshot);
@@ -42,5 +42,7 @@ class Instants {
  private:
   std::map<Server, Instant> instants_;
 };
+
+void hook_executor();  // When the library is loaded.
 
 }  // namespace larch_fdw

@@ -1,6 +1,7 @@
 // What PostgreSQL finds in the library.
 #include "executor.h"
 #include "fileman.h"
+#include "instant.h"
 #include "planner.h"
 #include "table.h"
 
@@ -11,7 +12,10 @@ PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(larch_fdw_handler);
 PG_FUNCTION_INFO_V1(larch_fdw_validator);
 
-void _PG_init() { larch_fdw::hook_statistics(); }
+void _PG_init() {
+  larch_fdw::hook_statistics();
+  larch_fdw::hook_executor();
+}
 
 Datum larch_fdw_handler(FunctionCallInfo /*none*/) {
   FdwRoutine* routine = makeNode(FdwRoutine);

@@ -60,6 +60,7 @@ extern "C" {
 #include <optimizer/restrictinfo.h>
 #include <parser/parse_coerce.h>
 #include <storage/ipc.h>
+#include <tcop/pquery.h>
 #include <utils/array.h>
 #include <utils/builtins.h>
 #include <utils/date.h>

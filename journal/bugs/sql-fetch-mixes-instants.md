@@ -8,6 +8,6 @@
 
 **Fix.** One of PostgreSQL's snapshots has one instant. Its contents repeat, so it is known by its address, and registered so that the address isn't reused. A parallel worker has no way to share it, and is refused.
 
-**Tests.** `test_a_function_in_a_cursor_sees_what_it_would_of_a_plain_table`, and `test_a_parallel_worker_opens_no_view_of_its_own`.
+**Tests.** `test_a_function_in_a_cursor_sees_the_cursors_instant`, and `test_a_parallel_worker_opens_no_view_of_its_own`.
 
-**Cost.** Each query of a `VOLATILE` function opens a view. The last snapshot stays registered until the next query of Larch, or the transaction's end.
+**Cost.** The last snapshot stays registered until the next query of Larch, or the transaction's end.

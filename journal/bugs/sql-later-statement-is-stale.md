@@ -8,6 +8,6 @@
 
 **Fix.** [The same as for cursors](sql-fetch-mixes-instants.md).
 
-**Tests.** `test_each_statement_of_a_script_sees_a_new_instant_and_leaves_no_view_open`. An older test expected a `VOLATILE` function to share its caller's instant, which a plain table doesn't. Its function is now `STABLE`.
+**Tests.** `test_each_statement_of_a_script_sees_a_new_instant_and_leaves_no_view_open`.
 
 **Cost.** As there.

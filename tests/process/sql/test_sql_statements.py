@@ -16,7 +16,7 @@ def await_activity(sql, terminal, condition):
 
 def test_a_statement_and_its_functions_see_one_instant_and_the_next_a_later_one(sql):
     sql.load("^A(1)=1", "^B(1)=1")
-    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION from_b() RETURNS int STABLE LANGUAGE plpgsql
+    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION from_b() RETURNS int LANGUAGE plpgsql
                         AS 'BEGIN RETURN (SELECT v FROM b); END'""")
     reader, gate = sql.terminal(), sql.terminal()
     gate("SELECT pg_advisory_lock(1)")
@@ -40,14 +40,28 @@ def test_a_statement_and_its_functions_see_one_instant_and_the_next_a_later_one(
 @pytest.mark.parametrize("outer", ["a", "generate_series(1, 2) AS id"])
 @pytest.mark.parametrize("language, body", [("sql", "SELECT v FROM b WHERE id = $1"),
                                             ("plpgsql", "BEGIN RETURN (SELECT v FROM b WHERE id = $1); END")])
-@pytest.mark.parametrize("kind, later", [("STABLE", "1"), ("VOLATILE", "2")])
-def test_a_function_in_a_cursor_sees_what_it_would_of_a_plain_table(sql, outer, language, body, kind, later):
+@pytest.mark.parametrize("kind", ["STABLE", "VOLATILE"])
+def test_a_function_in_a_cursor_sees_the_cursors_instant(sql, outer, language, body, kind):
     sql.load("^A(1)=1", "^A(2)=1", "^B(1)=1", "^B(2)=1")
     sql(f"{TABLES}; CREATE OR REPLACE FUNCTION of_b(int) RETURNS int {kind} LANGUAGE {language} AS '{body}'")
     reader = sql.terminal()
     assert reader(f"BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT of_b(id) FROM {outer}; FETCH c") == ["1"]
     sql.cluster.client("set", "^B(2)", "2")
-    assert reader("SELECT v FROM b WHERE id = 2; FETCH c; COMMIT") == ["2", later]
+    assert reader("SELECT v FROM b WHERE id = 2; FETCH c; COMMIT") == ["2", "1"]
+
+
+def test_so_does_one_that_first_loads_the_extension(sql):
+    sql.load("^B(1)=1")
+    sql(f"""{TABLES}; CREATE OR REPLACE FUNCTION from_b() RETURNS int LANGUAGE plpgsql
+                        AS 'BEGIN RETURN (SELECT v FROM b); END'""")
+    reader, gate = sql.terminal(), sql.terminal()
+    gate("SELECT pg_advisory_lock(1)")
+    reader.send("SELECT from_b(), pg_advisory_xact_lock(1), from_b()")
+    await_activity(sql, reader, "wait_event = 'advisory'")
+    sql.cluster.client("set", "^B(1)", "2")
+    gate("SELECT pg_advisory_unlock(1)")
+    assert reader.answer() == ["1||1"]
+    assert reader("SELECT from_b()") == ["2"]
 
 
 def test_each_statement_of_a_script_sees_a_new_instant_and_leaves_no_view_open(sql):
