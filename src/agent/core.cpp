@@ -116,6 +116,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   now_ = now;
   if (const auto client = clients_.find(connection); client != clients_.end()) {
+    note_any_stall(now);
     if (client->second.has_no_other_agent) silences_.on_message(now, message);
     on_client_message(now, client->second, message);
   } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
@@ -139,6 +140,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
+  note_any_stall(now);
   if (copy_) copy_->set_thrifty(door_.held() > 0);
   while (std::optional<Door::Call> call = door_.take_due(now)) let_in(now, *std::move(call));
   // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
@@ -158,7 +160,13 @@ Instant Core::poll(Instant now) {
     if (cache_) send_releases();
   }
   reassure_clients(now);
-  return std::min({wake, uplink_.flush(now), std::max(door_.next_due(), now)});
+  return poll_due_ = std::min({wake, uplink_.flush(now), std::max(door_.next_due(), now)});
+}
+
+// What has lain in a socket for a lease may be a dead process's, whose session lives on a reprieve. With a
+// new attachment, only those that live send their calls again.
+void Core::note_any_stall(Instant now) {
+  if (now - kSessionLease > std::exchange(poll_due_, kNever) && uplink_.attached()) uplink_.leave(now);
 }
 
 // A Pong is as late as the log is. A client that moved for that would send all its calls again, and so make

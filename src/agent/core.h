@@ -82,6 +82,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
+  void note_any_stall(Instant now);
   void on_new_rights();
   void send_releases();
   void reassure_clients(Instant now);
@@ -146,6 +147,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   LeaderClock leader_clock_;
   Instant now_;  // Of the last message.
   Instant next_reassurance_;
+  Instant poll_due_ = kNever;
   uint64_t spell_ = 0;
   wire::ReadsId last_fetch_for_guess_{1ULL << 62};  // Apart from the tags of the cache's own.
   bool stopping_ = false;

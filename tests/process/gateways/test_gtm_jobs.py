@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import sys
 
 import pytest
@@ -344,3 +345,17 @@ def test_a_job_whose_session_has_ended_is_listed_and_can_be_stopped(cluster, gtm
     assert m.run(f"write $zsigproc({job},15)") == "0"
     worker.process.wait(60)
     assert m.run(f'write $zgetjpi({job},"isprocalive")') == "0"
+
+
+def test_an_agent_that_has_stalled_sends_no_dead_jobs_write(cluster, make_directory):
+    job = make_directory("--reopen").mumps()
+    job.run('set ^DOSE="old"')
+    cluster.agents[0].pause()
+    job.start('set ^DOSE="abandoned"')
+    time.sleep(13)
+    job.process.kill()
+    job.process.wait()
+    cluster.client("set", "^DOSE", "new", agent=1)
+    cluster.agents[0].resume()
+    cluster.client("set", "^OTHER", "1")
+    assert cluster.client("get", "^DOSE") == "new"
