@@ -6,6 +6,6 @@
 
 **Cause.** Only a run looked for the peer's close before it held output.
 
-**Fix.** Runs and transactions share one test of a device.
+**Fix.** To a peer that has finished sending, the output leaves in the program's own writes while the try can still be rewound. If one fails, the next try meets the error at its `WRITE`.
 
-**Tests.** `test_a_transaction_holds_nothing_for_a_peer_that_has_closed`.
+**Tests.** `test_a_transaction_commits_nothing_for_a_peer_that_has_closed`.

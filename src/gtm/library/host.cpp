@@ -36,7 +36,7 @@ int socket_option(int socket, int name) {
 
 // Datagrams must not be joined. Only a send shows that a local socket's peer has stopped reading.
 bool takes_more(int descriptor, const struct stat& status) {
-  if (!is_link(descriptor, status) || !has_room(descriptor, 0, POLLRDHUP)) return false;
+  if (!is_link(descriptor, status) || !has_room(descriptor, 0)) return false;
   return !S_ISSOCK(status.st_mode) || (socket_option(descriptor, SO_TYPE) == SOCK_STREAM &&
                                        ::send(descriptor, "", 0, MSG_NOSIGNAL | MSG_DONTWAIT) == 0);
 }
@@ -74,7 +74,8 @@ bool can_hold_output(int descriptor) {
 size_t room_in_link(int descriptor) {
   constexpr int kMostInLink = 64 << 10;
   struct stat status {};
-  if (::fstat(descriptor, &status) != 0 || !takes_more(descriptor, status)) return 0;
+  if (::fstat(descriptor, &status) != 0 || !takes_more(descriptor, status) || has_peer_finished(descriptor))
+    return 0;
   if (S_ISSOCK(status.st_mode)) {
     // A local socket's write says whether the peer will get it, so that is no slow link.
     if (socket_option(descriptor, SO_DOMAIN) == AF_UNIX) return 0;
@@ -93,6 +94,11 @@ bool is_link(int descriptor) {
 }
 
 bool is_terminal(int descriptor) { return ::isatty(descriptor) == 1; }
+
+bool has_peer_finished(int descriptor) {
+  pollfd wish{.fd = descriptor, .events = POLLRDHUP};
+  return ::poll(&wish, 1, 0) == 1;
+}
 
 bool is_full(int descriptor) {
   pollfd wish{.fd = descriptor, .events = POLLOUT};

@@ -27,6 +27,7 @@ size_t room_in_link(int descriptor);
 bool is_link(int descriptor);  // A terminal, a pipe or a socket.
 bool is_terminal(int descriptor);
 bool is_full(int descriptor);
+bool has_peer_finished(int descriptor);  // It will send no more, though it may still read.
 // False if the device fails, or blocks once the process has been told to stop.
 [[nodiscard]] bool write_fully(int descriptor, std::string_view bytes);
 

@@ -94,7 +94,7 @@ fs::path find_library(std::string_view name) {
 }
 
 std::string name_for_this_build(std::string_view name) {
-  if (is_build_tree()) return std::string(name);
+  if (is_build_tree()) return fmt::format("{}-{}", this_release(), name);
   return fmt::format("{}-{:.8}-{}", this_release(), installed_library().build_id, name);
 }
 

@@ -12,7 +12,7 @@ inline constexpr std::string_view kPreload = "liblarch-preload.so";  // It loads
 // Beside this program where it was built, and else where it is installed. Throws std::runtime_error.
 std::filesystem::path find_library(std::string_view name);
 
-// Such as 0.8.0-1a2b3c4d-larch.xc. In a build tree, it is the name itself.
+// Such as 0.8.0-1a2b3c4d-larch.xc. In a build tree, it has only the release before the name.
 std::string name_for_this_build(std::string_view name);
 
 // Returns the copy. A build tree's library changes too often, and is used where it is.

@@ -102,11 +102,20 @@ def test_the_routine_of_jobs_links_for_a_user_who_cannot_write_to_the_folder(sha
     assert output_of(log_in(ANN, then=LINK)) == "%LarchJobs"
 
 
+def test_a_login_leaves_another_releases_memos_alone(folder):
+    """Its users could not replace them in a sticky folder, after going back."""
+    memos = [folder / "layout.memo", folder / "proof.memo"]
+    for memo in memos:
+        memo.write_text("older")
+    larch("gtm-env", *NO_AGENT, folder)
+    assert [memo.read_bytes() for memo in memos] == [b"older"] * 2
+
+
 def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
     logins = [subprocess.Popen([LARCH, "gtm-env", *NO_AGENT, folder], stdout=subprocess.DEVNULL)
               for _ in range(4)]
     assert [login.wait(60) for login in logins] == [0] * 4
-    assert sorted(path.name for path in folder.iterdir()) == [
+    assert sorted(path.name.split("-")[-1] for path in folder.iterdir()) == [
         "_LarchJobs.m", "_LarchJobs.o", "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo",
         "proof.memo", "routines.memo"]
     with (folder / "larch.gld").open() as in_use:
@@ -188,7 +197,7 @@ def test_a_later_login_runs_no_tool_until_the_options_change(folder):
     (folder / "gtm" / "larch.gld").write_text("spoilt")
     assert not runs_tools()
     assert (folder / "gtm" / "larch.gld").read_bytes() == made
-    memo = folder / "gtm" / "layout.memo"
+    [memo] = (folder / "gtm").glob("*-layout.memo")
     memo.write_bytes(b"0" + memo.read_bytes())  # As another build would have left it.
     assert runs_tools()
 

@@ -17,6 +17,7 @@ from cluster import Cluster, wait_for
 from gtm import Directory, Mumps
 from gtm_runs import drill, outcomes, with_runs
 from known_issues import known_issue, promised
+from test_gtm_library import await_waiter
 from test_gtm_terminals import FORCEDHALT, Clerk, await_wait_for_larch, is_writing
 
 MakeDirectory = Callable[..., Directory]
@@ -231,13 +232,25 @@ def test_a_local_sockets_error_comes_at_its_write(cluster: Cluster, gtm: Directo
     assert cluster.client("data", "^SENT") == sent
 
 
-def test_a_transaction_holds_nothing_for_a_peer_that_has_closed(cluster: Cluster, gtm: Directory) -> None:
+def test_a_transaction_commits_nothing_for_a_peer_that_has_closed(cluster: Cluster, gtm: Directory) -> None:
     m = gtm.mumps()
     with connected(m):
         pass
     assert "SOCKWRITE" in m.run('new $etrap set $etrap="use $p do failed^driver",^A=0 use "s":ioerror="trap" '
                                 f'hang .1 tstart  {"write 1,! " * 99}set ^SENT=1 tcommit')
     assert cluster.client("data", "^SENT") == "0"
+
+
+def test_but_one_that_has_only_stopped_sending_sees_no_lost_try(cluster: Cluster, gtm: Directory) -> None:
+    m, other = gtm.mumps(), gtm.mumps()
+    other.run("set ^NEXT=1 lock +^BUSY")
+    with connected(m) as link:
+        link.shutdown(socket.SHUT_WR)
+        m.start('hang .1 tstart  set $ztimeout=9999,bed=^NEXT use "s" write bed,! use $principal '
+                'lock +^BUSY set ^NEXT=bed+1 tcommit  close "s"')
+        await_waiter(cluster, "^BUSY")
+        other.run("set ^NEXT=2 lock")
+        assert (m.result(), link.makefile().read()) == ("", "2\n")
 
 
 def test_a_transaction_that_prints_is_awaited_only_once(make_directory: MakeDirectory) -> None:

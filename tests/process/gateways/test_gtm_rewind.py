@@ -371,6 +371,7 @@ def test_the_proof_is_remembered_and_a_failure_is_explained(folder):
     assert runs == "unproven"
     assert "each call will be awaited" in warning and "ulimit -f" in warning
     assert environment() == ("on", "")
-    proved = (folder / "gtm" / "proof.memo").stat()
+    [memo] = (folder / "gtm").glob("*-proof.memo")
+    proved = memo.stat()
     assert environment() == ("on", "")
-    assert (folder / "gtm" / "proof.memo").stat().st_mtime_ns == proved.st_mtime_ns
+    assert memo.stat().st_mtime_ns == proved.st_mtime_ns

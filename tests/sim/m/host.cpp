@@ -205,6 +205,7 @@ bool can_hold_output(int /*descriptor*/) { return true; }
 size_t room_in_link(int /*descriptor*/) { return 32; }  // So that runs fill it.
 bool is_terminal(int /*descriptor*/) { return false; }
 bool is_full(int /*descriptor*/) { return false; }
+bool has_peer_finished(int /*descriptor*/) { return false; }
 bool write_fully(int /*descriptor*/, std::string_view bytes) { return engine().show(bytes); }
 
 OutputMayBlock::OutputMayBlock() { std::abort(); }

@@ -43,12 +43,13 @@ bool HeldOutput::take(int descriptor, std::string_view bytes) {
   if (bytes_.empty()) {
     if (!can_hold_output(descriptor) || courier::are_any_at_work()) return false;
     descriptor_ = descriptor;
-    pieces_ = {0};
     begin_hold();
     had_room_ = true;
   }
-  if (descriptor == descriptor_) bytes_ += bytes;
-  return descriptor == descriptor_;
+  if (descriptor != descriptor_) return false;
+  pieces_.push_back(bytes_.size());
+  bytes_ += bytes;
+  return true;
 }
 
 void HeldOutput::begin_hold() {
@@ -74,8 +75,14 @@ bool HeldOutput::is_stuck(bool holds_flush) {
   return is_for_opened_device() ? would_block() : holds_flush && !had_room_;
 }
 
-bool HeldOutput::would_fail() const {
-  return !bytes_.empty() && !can_hold_output(descriptor_) && !is_full(descriptor_);
+bool HeldOutput::find_device_gone() {
+  if (bytes_.empty()) return false;
+  if (!can_hold_output(descriptor_)) return !is_full(descriptor_);
+  if (!has_peer_finished(descriptor_)) return false;
+  // Only the program's own writes, one by one, show whether that has closed.
+  const bool has_left = deliver();
+  discard();
+  return !has_left;
 }
 
 bool HeldOutput::take_late(int descriptor, std::string_view bytes) {

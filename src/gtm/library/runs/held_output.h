@@ -33,7 +33,8 @@ class HeldOutput {
   // Whether the process would be blocked in a write by now, had nothing been held, or else will be at its
   // commit.
   bool is_stuck(bool holds_flush);
-  bool would_fail() const;  // Its device has gone since it was taken.
+  // If not, the output may have left, so the guard must end next.
+  bool find_device_gone();
   // For the engine's own flush, if the hold has made it meet a pause. False if it is to be written as usual.
   bool take_late(int descriptor, std::string_view bytes);
 
@@ -61,7 +62,7 @@ class HeldOutput {
   int descriptor_ = -1;
   std::string bytes_;
   // Where each piece of those begins. A device keeps a write of up to PIPE_BUF apart from other processes'
-  // writes, so a piece is as many of the program's own as fit in that.
+  // writes, so a run's piece is as many of the program's own as fit in that.
   std::vector<size_t> pieces_;
   size_t room_ = 0;  // For a run's.
   Instant since_ = kNever;

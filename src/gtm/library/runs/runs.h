@@ -84,7 +84,7 @@ class Runs final : rewind::Owner, Speculation {
   bool is_guarding() const { return mode_ == Mode::guarding; }
   // Whether it holds output, which the commit may record as sent. So the guard must end first.
   bool owes_output() const { return !output_.empty() && !planted(Bug::transaction_passes_output); }
-  bool would_lose_output() const { return output_.would_fail(); }
+  bool find_device_gone() { return output_.find_device_gone(); }  // Of that output. If not, end the guard.
   bool has_met_write() const { return has_met_write_; }  // Whether that is why the last try was lost.
   void lose_guarded(const Key& culprit);                 // Undo the transaction, and then throw Leave.
 

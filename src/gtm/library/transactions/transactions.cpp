@@ -153,25 +153,25 @@ bool Transactions::commit(uintptr_t depth) {
     on_conflict({});
     return false;
   }
-  if (runs_.owes_output() && !let_output_out()) return false;
+  const bool wrote = shared_.has_writes();
+  if (runs_.owes_output() && wrote) {
+    // No conflict can be hidden once that has left. So the reads are checked in a turn that lasts to the
+    // commit.
+    if (client::ReadSet reads = shared_.reads(); !reads.empty()) take_turn_for(reads);
+    if (!succeeds(Step::check)) return false;
+    let_output_out();
+  }
   if (!succeeds(Step::commit)) return false;
+  if (runs_.owes_output() && !wrote && !has_used_file) let_output_out();
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
   return true;
 }
 
-// No conflict can be hidden once it has left. So the reads are checked first, in a turn that lasts to the
-// commit. False if the engine must restart.
-bool Transactions::let_output_out() {
-  if (shared_.has_writes() && !shared_.reads().empty()) {
-    client::ReadSet reads = shared_.reads();
-    take_turn_for(reads);
-  }
-  if (shared_.has_writes() && !succeeds(Step::check)) return false;
-  // The next try holds nothing for that device, so the engine meets its error at the WRITE.
-  if (runs_.would_lose_output()) on_conflict({});
-  if (shared_.has_writes()) runs_.end_guard();
-  return true;
+// A try holds nothing for a device that has gone, so the next one meets its error at the WRITE.
+void Transactions::let_output_out() {
+  if (runs_.find_device_gone()) on_conflict({});
+  runs_.end_guard();
 }
 
 // For all that this try has read and written. The copy of its reads is left ready for another try.

@@ -97,7 +97,7 @@ class Transactions final : rewind::State {
   void before_answer();
   void take_turn();
   void take_turn_for(client::ReadSet& reads);
-  bool let_output_out();
+  void let_output_out();
   void grow_turn(const Span& next);
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
