@@ -31,9 +31,9 @@ A contended commit took 1.99 tries, up from 1.9. A turn now waits for the last o
 
 I took the answers in one message to be of one instant. They aren't: the server reads each from the moving store, and gives them one date only as a lower bound.
 
-A try that is cut short hasn't shown all that it needs, so a function that reads 200 busy nodes could gain only a few in each try. Blocks now widen their claims as M does.
+A try that is cut short hasn't shown all that it needs, so a function that reads 200 busy nodes could gain only a few in each try. I first had them claim whole globals, as M does. That [stopped every writer of a file](bugs/retry-stops-writers-of-whole-global.md), and still took [13 to 15 tries for 24 globals](bugs/report-needs-a-try-for-each-global.md). A third or later try now adds each node to its claim as it comes to it: 4 tries, and an unrelated save takes 0.03 s in place of 1.2 s.
 
-A walk's page counts only as far as its loop has got. But a check that moves the instant must cover the rest of the page, which the loop may yet see.
+A walk's page counts only as far as its loop has got. But a check that moves the instant must cover the rest of the page, which the loop may yet see. So it sends two checks in one trip, and if only the rest has changed, the try is lost when the loop goes on. To fetch the rest again would be better, but a loop's step can't wait for the cluster in every language.
 
 ## M's handlers
 

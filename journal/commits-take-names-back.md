@@ -21,7 +21,18 @@ The probing call before each lock, the list of refusals and the commit's loop of
 
 A commit whose names were given back takes one more trip for each 1,024. A transaction that awaits its calls saves one at each busy lock.
 
-A session holds at most 20,000 locks. So beyond 17,408 names the commit takes their parents, and a holder of a sibling can make it lose.
+A session holds at most 20,000 locks. So beyond 19,000 names the commit takes their parents, and [a holder of a sibling can make it fail](bugs/batch-never-commits-beside-open-chart.md).
+
+## Waits that the program never asked for
+
+The lock table fails the last call to join a ring. A tester showed that this was often another program's, over a name that only the library held or wanted.
+
+| Option | Verdict |
+|---|---|
+| Mark the library's wait, so that the leader fails it in any ring | The right cure. Not built: it changes the lock table and needs a format. |
+| Give the names back before every wait | 0.10.0 did. Beside a commit that takes them back, it gives a bare `TSTART` `TRESTNOT`. |
+| Ask without joining the line, for the whole 2 s | Not built. In a crowd it would never be served. |
+| **The commit asks so if it holds other locks. A first try that can restart asks so for 250 ms, then gives the names back and joins the line once** | Chosen. Bare transactions and later tries wait as before, since they can't afford a conflict. |
 
 ## What is left
 

@@ -28,11 +28,11 @@ larch_call* larch_walk_next(larch_walk* walk) {
   });
 }
 
-bool larch::capi::leave_unseen(larch_walk& walk, size_t count) try {
+larch_status larch::capi::leave_unseen(larch_walk& walk, size_t count) try {
   if (auto* open = std::get_if<larch::Walk>(&walk.walk)) open->leave_unseen(count);
-  return true;
-} catch (const larch::Error&) {
-  return false;
+  return LARCH_OK;
+} catch (const larch::Error& error) {
+  return error.status() == larch::Status::conflict ? LARCH_CONFLICT : LARCH_INVALID;
 }
 
 void larch_walk_free(larch_walk* walk) { delete walk; }

@@ -131,7 +131,11 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   }
 
   void take(Callback done) override {
-    leave_unseen(0);
+    try {
+      leave_unseen(0);
+    } catch (const Error& conflict) {
+      return done(Result::failure(conflict.status(), conflict.what()));
+    }
     keys_.clear();
     if (end_) return done(*end_);
     block_->read_page(walk_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {

@@ -16,6 +16,7 @@ T = TypeVar("T")
 
 MOST_TRIES = 100
 _OUTAGES = Unavailable, OutcomeUnknown, Expired  # These are true whatever was read.
+_LEVEL_OF_LOST_TRY = "only the outermost transaction can try again after a conflict"  # The library's words.
 
 
 def run_whole(work: Callable[..., T], /, *args: Any, **options: Any) -> T:
@@ -85,6 +86,12 @@ class BlockOpener:
         if error is not None:
             level.refuse_orphans()
         return level
+
+    @staticmethod
+    def _raise_if_lost(level: Level, error: BaseException | None) -> None:
+        """What was no Conflict to the inner levels, lest they try again, is one to the outermost."""
+        if level.parent is None and isinstance(error, Invalid) and error.args == (_LEVEL_OF_LOST_TRY,):
+            raise Conflict("what the transaction read has changed") from error
 
     def _commit(self, level: Level) -> Call[list[Number]]:
         """Frees the session."""

@@ -137,6 +137,7 @@ class AtomicContext(
             if not isinstance(error, GeneratorExit):
                 # A task that the body has only just made must be refused, and not run once the block is over.
                 await asyncio.sleep(0)
+            self._raise_if_lost(level, error)
             if error is None:
                 level.sums = await answer(self._commit(level))
         except BaseException:

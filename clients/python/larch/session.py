@@ -75,6 +75,7 @@ class AtomicContext(BlockOpener, _native.Ending, AbstractContextManager[Atomic])
         return level
 
     def _finish(self, level: Level, error: BaseException | None) -> None:
+        self._raise_if_lost(level, error)
         if error is None:
             level.sums = self._commit(level).result()
 

@@ -198,8 +198,10 @@ Object next_page(PyObject* self, Args /*none*/) {
 }
 
 Object leave_unseen(PyObject* self, Args args) {
-  if (!capi::leave_unseen(*Boxed<Walk>::of(self), static_cast<size_t>(integer_of(args[0]))))
-    call_hook("fail", "(iy)", LARCH_INVALID, "the atomic block has ended");
+  const larch_status status =
+      capi::leave_unseen(*Boxed<Walk>::of(self), static_cast<size_t>(integer_of(args[0])));
+  if (status == LARCH_CONFLICT) call_hook("fail", "(iy)", status, "what the transaction read has changed");
+  if (status == LARCH_INVALID) call_hook("fail", "(iy)", LARCH_INVALID, "the atomic block has ended");
   return none();
 }
 

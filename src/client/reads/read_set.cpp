@@ -120,6 +120,20 @@ void ReadSet::cut_page(uint64_t walk, std::optional<Span> seen) {
   if (const auto page = try_.pages.find(walk); page != try_.pages.end()) page->second.seen = std::move(seen);
 }
 
+bool ReadSet::has_unseen_rest() const {
+  return std::ranges::any_of(
+      try_.pages, [](const auto& each) { return each.second.seen && !each.second.is_rest_outdated; });
+}
+
+void ReadSet::outdate_unseen_rests() {
+  for (auto& [walk, page] : try_.pages) page.is_rest_outdated = page.seen.has_value();
+}
+
+bool ReadSet::is_rest_outdated(uint64_t walk) const {
+  const auto page = try_.pages.find(walk);
+  return page != try_.pages.end() && page->second.is_rest_outdated;
+}
+
 void ReadSet::end_page(uint64_t walk) {
   const auto entry = try_.pages.extract(walk);
   if (!entry) return;
@@ -200,7 +214,9 @@ bool ReadSet::copies_hold_before_last(Restamp restamp) const {
 
 void ReadSet::describe_whole_pages(Commit& commit, Restamp restamp) {
   std::map<uint64_t, std::optional<Span>> cuts;
-  for (auto& [walk, page] : try_.pages) cuts[walk] = std::exchange(page.seen, {});
+  for (auto& [walk, page] : try_.pages) {
+    if (!page.is_rest_outdated) cuts[walk] = std::exchange(page.seen, {});
+  }
   describe(commit, restamp);
   for (auto& [walk, seen] : cuts) cut_page(walk, std::move(seen));
 }

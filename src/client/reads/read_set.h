@@ -43,6 +43,10 @@ class ReadSet {
   Result for_walk(uint64_t walk, absl::FunctionRef<Result()> read);
   void cut_page(uint64_t walk, std::optional<Span> seen);  // In place of any earlier cut.
   void end_page(uint64_t walk);
+  // What lies beyond the cuts. Once it is outdated, the program must not see it.
+  bool has_unseen_rest() const;
+  void outdate_unseen_rests();
+  bool is_rest_outdated(uint64_t walk) const;
 
   // A lock call of this try. The next claim keeps its names free.
   void on_lock(const Lock& lock);
@@ -77,6 +81,7 @@ class ReadSet {
     std::vector<Dated> whole;
     std::vector<Dated> pieces;  // The same, less what lies below each child.
     std::optional<Span> seen;
+    bool is_rest_outdated = false;
   };
   struct Try {
     size_t count = 0;

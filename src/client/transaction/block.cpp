@@ -53,6 +53,12 @@ std::optional<Result> Block::attempt(Kind kind, const Attempt& work, const Task*
         answer = known->second;
     }
     if (!answer) missed_ = read;
+    if (answer && answer->ok() && !instant_.is_torn()) {
+      if (std::optional<Claim> more = growth_.lacking(read, *answer, now_())) {
+        missed_ = *std::move(more);
+        return {Status::retry};
+      }
+    }
     if (answer && answer->ok()) instant_.on_answer(read, *answer);
     return std::move(answer).value_or(Result{Status::retry});
   };
@@ -72,6 +78,10 @@ std::optional<Result> Block::if_of_one_instant(Kind kind, Result& result) {
   const bool tells = result.ok() && (kind == Kind::read || result.value || !result.nodes.empty());
   std::optional<Result> verdict = tells ? instant_.verdict() : Result();
   if (!verdict) return std::nullopt;
+  // A loop that began this level again after a conflict would never end. Python knows these words.
+  if (!verdict->ok() && !levels_.empty() && levels_.back().began_torn)
+    verdict =
+        Result::failure(Status::invalid, "only the outermost transaction can try again after a conflict");
   note(kind, *verdict);
   return std::move(verdict->ok() ? result : *verdict);
 }
@@ -111,12 +121,19 @@ void Block::run(Kind kind, Work work, Callback done, std::optional<Read> likely_
 }
 
 Callback Block::resuming(std::shared_ptr<Task> task, std::optional<Read> asked) {
-  return [this, self = shared_from_this(), task = std::move(task), asked = std::move(asked)](Result answer) {
+  return [this, self = shared_from_this(), task = std::move(task), asked = std::move(asked),
+          additions = growth_.additions()](Result answer) {
     std::optional<Result>& result = task->result;
     if (!answer.ok() && task->kind != Kind::control) {
       note(task->kind, result.emplace(std::move(answer)));
     } else if (!result) {
-      if (asked) task->answers.emplace(codec::encode(*asked), std::move(answer));
+      if (const Claim* more = asked ? std::get_if<Claim>(&*asked) : nullptr) growth_.on_added(*more);
+      // An answer from before its node was claimed may be stale.
+      if (additions != growth_.additions()) {
+        task->answers.clear();
+      } else if (asked) {
+        task->answers.emplace(codec::encode(*asked), std::move(answer));
+      }
       result = attempt(task->kind, task->work, task.get());
     }
     if (!result) return session_.follow_up(missed_.value(), Place::kept, resuming(task, missed_));
@@ -156,7 +173,7 @@ std::optional<Result> Block::try_execute(Command& command) {
   // Its sum tells the old value, and once it has been added, it is too late to wait for a check.
   if (const Increment* increment = increment_in(command)) {
     std::optional<Result> old = try_read(Get{increment->key});
-    if (!old || old->status == Status::conflict) return old;
+    if (!old || instant_.is_torn()) return old;
   }
   const bool may_wait = needs_old_value(*update);
   return attempt(Kind::write, [&](Database database) {
@@ -378,6 +395,7 @@ void Block::read_page(WalkId walk, Page page, Callback done) {
 
 bool Block::cut_page(WalkId walk, std::optional<Span> seen) {
   if (!is_open_ || !walks_.contains(walk)) return false;
+  instant_.before_walk_goes_on(walk);
   transaction_.reads().cut_page(walk, std::move(seen));
   return true;
 }

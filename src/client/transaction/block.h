@@ -8,6 +8,7 @@
 #include "client/transaction/block_instant.h"
 #include "client/transaction/block_locks.h"
 #include "client/transaction/block_step.h"
+#include "client/transaction/growing_claim.h"
 #include "client/transaction/lock_waits.h"
 #include "client/transaction/transaction.h"
 
@@ -59,6 +60,7 @@ class Block : public std::enable_shared_from_this<Block> {
   WalkId open_walk();
   void read_page(WalkId walk, Page page, Callback done);
   // Of its last page, the program has seen only what lies in that span. False if the walk has ended.
+  // It throws `conflict` if the rest of that page is not of the try's instant.
   bool cut_page(WalkId walk, std::optional<Span> seen);
   void close_walk(WalkId walk);
 
@@ -76,6 +78,7 @@ class Block : public std::enable_shared_from_this<Block> {
     WalkId first_walk = 0;
     uint64_t first_step = 0;
     std::optional<Result> failure;
+    bool began_torn = false;
   };
 
   // In block.cpp.
@@ -131,6 +134,7 @@ class Block : public std::enable_shared_from_this<Block> {
   // As of those that have had their turn.
   Transaction transaction_;
   client::BlockInstant instant_{session_, transaction_};
+  client::GrowingClaim growth_;
   client::BlindSplices splices_;
   client::BlockLocks locks_;
   client::LockWaits waits_;
@@ -149,8 +153,6 @@ class Block : public std::enable_shared_from_this<Block> {
   std::optional<size_t> checked_reads_;  // So many held just before the last wait for a lock.
   bool has_timed_out_ = false;           // In that wait.
   bool has_met_holder_ = false;          // A commit has found a name taken that it was to hold.
-  size_t short_tries_ = 0;               // Those lost at a read.
-  bool has_had_whole_try_ = false;
   bool may_have_applied_ = false;
 };
 

@@ -87,19 +87,45 @@ void BlockInstant::check_news(Callback done) {
                      });
 }
 
+// A loop may yet see the rest of its page, so the check covers that. But if only the rest has changed, the
+// try is lost only once the loop goes on. A check keeps no place for another, so both are sent at once.
 void BlockInstant::check_all(Callback done) {
-  Commit check{.keeps_turn = {true}};
-  transaction_.reads().describe_whole_pages(check,
-                                            [this](const Provenance& of) { return session_.restamp(of); });
-  session_.follow_up(std::move(in_parts(std::move(check)).back()), Place::kept,
-                     [this, done = std::move(done)](Result verdict) {
-                       if (verdict.ok()) on_all_held();
-                       is_torn_ = verdict.status == Status::conflict;
-                       if (verdict.status == Status::outcome_unknown)
-                         verdict =
-                             Result::failure(Status::unavailable, "the read could not be checked in time");
-                       done(std::move(verdict));
-                     });
+  ReadSet& reads = transaction_.reads();
+  const auto restamp = [this](const Provenance& of) { return session_.restamp(of); };
+  const auto whole_pages = std::make_shared<std::optional<Status>>();
+  if (reads.has_unseen_rest()) {
+    Commit check;
+    reads.describe_whole_pages(check, restamp);
+    send(std::move(check), [whole_pages](const Result& verdict) { *whole_pages = verdict.status; });
+  }
+  Commit check;
+  reads.describe(check, restamp);
+  send(std::move(check),
+       [this, whole_pages, steps = steps_of_walks_, done = std::move(done)](Result verdict) {
+         if (*whole_pages == Status::ok) {
+           verdict = {};
+         } else if (*whole_pages && verdict.ok()) {
+           transaction_.reads().outdate_unseen_rests();
+           if (steps != steps_of_walks_) verdict = torn();
+         }
+         if (verdict.ok()) on_all_held();
+         is_torn_ |= verdict.status == Status::conflict;
+         if (verdict.status == Status::outcome_unknown)
+           verdict = Result::failure(Status::unavailable, "the read could not be checked in time");
+         done(std::move(verdict));
+       });
+}
+
+void BlockInstant::send(Commit check, Callback done) {
+  check.keeps_turn = {true};
+  session_.follow_up(std::move(in_parts(std::move(check)).back()), Place::kept, std::move(done));
+}
+
+void BlockInstant::before_walk_goes_on(uint64_t walk) {
+  ++steps_of_walks_;
+  if (!transaction_.reads().is_rest_outdated(walk)) return;
+  is_torn_ = true;
+  throw Error(Status::conflict, torn().value.value());
 }
 
 }  // namespace larch::client

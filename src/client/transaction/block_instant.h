@@ -25,6 +25,8 @@ class BlockInstant {
   void on_answer(const Read& read, const Result& answer);  // Each that the session gave.
   void before_lone_read();                                 // One that is sent with no other call unanswered.
 
+  void before_walk_goes_on(uint64_t walk);  // In its last page. It throws if that tears the try.
+
   // Ok or a conflict, if it can tell without asking the cluster.
   std::optional<Result> verdict();
   // Only in the callback of a read or a turn, whose place it keeps.
@@ -36,6 +38,7 @@ class BlockInstant {
   bool holds_now();
   void check_news(Callback done);
   void check_all(Callback done);
+  void send(Commit check, Callback done);
   void on_all_held();
 
   AsyncSession& session_;
@@ -44,6 +47,7 @@ class BlockInstant {
   std::optional<size_t> before_lone_read_;  // How many answers the try then had.
   // Answers to later calls of a pipeline that are known to be of the instant. Both are encoded.
   std::map<std::string, std::string> checked_ahead_;
+  uint64_t steps_of_walks_ = 0;
   bool is_torn_ = false;
 };
 

@@ -2,7 +2,6 @@
 #include <utility>
 
 #include "base/planted.h"
-#include "client/reads/claims.h"
 #include "client/transaction/block.h"
 
 namespace larch {
@@ -142,8 +141,8 @@ void Block::carry_out(BlockStep step, const std::shared_ptr<Ending>& ending, Sen
   if (step == BlockStep::check) return check_reads(Transaction::Turn::kept, ending, send);
   if (step != BlockStep::begin_level) return end_level(step == BlockStep::keep_level, ending);
   transaction_.begin_level();
-  levels_.push_back(
-      {locks_.mark(), sums_.packed.size(), ending->next_walk, ending->step, std::exchange(failure_, {})});
+  levels_.push_back({locks_.mark(), sums_.packed.size(), ending->next_walk, ending->step,
+                     std::exchange(failure_, {}), instant_.is_torn()});
 }
 
 void Block::end_level(bool keep, const std::shared_ptr<Ending>& ending) {
@@ -227,6 +226,7 @@ void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
   if (!levels_.empty())
     note(Kind::write, Result::failure(Status::invalid, "a level of the atomic block has not ended"));
   note_failed_levels(0);
+  if (instant_.is_torn()) note(Kind::write, instant_.verdict().value());  // A level may have swallowed that.
   std::vector<Command> requests;
   // A try that has only read takes effect at that check.
   const bool is_judged =
@@ -310,9 +310,8 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   conditions_ = condition_bytes_ = 0;
   positions_.clear();
   has_claim_ = true;
-  has_had_whole_try_ |= !instant_.is_torn();
   Claim claim = transaction_.restart(now_() - began_);
-  if (!has_had_whole_try_) client::widen_after_short_tries(claim, ++short_tries_);
+  growth_.after_try(instant_.is_torn(), claim);
   await_claim(std::move(claim), ending);
 }
 
@@ -320,11 +319,12 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
 void Block::await_claim(Claim claim, const std::shared_ptr<Ending>& ending) {
   claim.takes_uncommitted = false;  // The program could act on a write that is then lost.
   instant_.begin_try();
-  session_.follow_up(Read(std::move(claim)), ending->place,
-                     Ending::awaiting(ending, [this](const Result& answer) {
+  session_.follow_up(Read(claim), ending->place,
+                     Ending::awaiting(ending, [this, claim](const Result& answer) {
                        transaction_.on_claimed(answer);
                        instant_.on_turn(answer);
                        began_ = now_();
+                       if (answer.ok()) growth_.on_turn(claim, began_);
                      }));
 }
 

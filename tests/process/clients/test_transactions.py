@@ -2,13 +2,17 @@
 
 import asyncio
 import itertools
+import re
 import threading
+import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
-from cluster import wait_for
+from cluster import free_ports, wait_for
+from known_issues import known_issue, promised
 
 
 def test_an_increment_has_its_sum_and_leaves_no_gap(db):
@@ -83,8 +87,8 @@ def test_a_try_that_will_fail_sees_no_half_of_a_transfer(db, other, read, is_cac
     assert seen == [10]
 
 
-def test_tries_that_are_cut_short_at_a_read_soon_come_to_an_end(larch, shared, db):
-    beds, tries, stop = range(200), itertools.count(1), threading.Event()
+def test_tries_that_are_cut_short_in_a_long_report_soon_come_to_an_end(larch, shared, db):
+    beds, starts, stop = range(200), [], threading.Event()
 
     def shuffle():
         with larch.connect(shared.agents[0].socket) as own:
@@ -93,14 +97,148 @@ def test_tries_that_are_cut_short_at_a_read_soon_come_to_an_end(larch, shared, d
                     for bed in beds:
                         own.set(("BEDS", bed), turn)
 
+    def count(block):
+        starts.append(time.monotonic())
+        return {db.get(("BEDS", bed)) for bed in beds}
+
     with ThreadPoolExecutor() as pool:
         pool.submit(shuffle)
         try:
             wait_for(lambda: db.get(("BEDS", 0)))
-            assert len(db.transact(lambda _: next(tries) and {db.get(("BEDS", bed)) for bed in beds})) == 1
+            assert len(db.transact(count)) == 1
         finally:
             stop.set()
-    assert next(tries) <= 20
+    assert len(starts) < 20 and all(end - start > 1.4 for start, end in itertools.pairwise(starts[3:]))
+
+
+def test_a_try_that_was_told_of_a_conflict_never_commits(larch, db, other):
+    db["Q"], tries = {1: "order", 2: "order"}, itertools.count()
+
+    def serve(block):
+        orders = iter(db["Q"])
+        next(orders)
+        if next(tries) == 0:
+            other.set(("Q", 9), "new order")
+            other.increment(("COUNT",))
+        try:
+            with db.atomic():
+                db.set(("DONE",), db.get(("COUNT",)))
+                next(orders)
+        except larch.ConditionFailed:
+            db.set(("DONE",), "refused")
+
+    db.transact(serve)
+    assert other.get(("DONE",)) == b"1"
+
+
+@pytest.mark.parametrize("is_single_try", [False, True])
+def test_only_the_outermost_transaction_tries_again(larch, db, other, is_single_try):
+    other["BEDS"], tries, helpers = {"east": 5, "west": 5}, itertools.count(), itertools.count()
+
+    def admit(block):
+        db.get(("BEDS", "east"))
+        if next(tries) == 0:
+            other["BEDS"] = {"east": 4, "west": 6}
+        while next(helpers) < 10:
+            with suppress(larch.Conflict), db.atomic():
+                return db.increment(("BEDS", "west"), -1)
+
+    if is_single_try:
+        with pytest.raises(larch.Conflict), db.atomic() as block:
+            admit(block)
+    else:
+        assert db.transact(admit) == 5
+    assert next(helpers) <= 3
+
+
+def take_from_growing_queue(larch, db, other, items):
+    """Whether it commits."""
+    db["Q"] = {n: "order" for n in range(1, 4)}
+    with suppress(larch.Conflict):
+        with db.atomic():
+            for count, _ in enumerate(db["Q"], 1):
+                other.set(("Q", 9), "new order")
+                other.increment(("COUNT",))
+                db.set(("DONE",), db.get(("COUNT",)) if count == 1 else "more")
+                if count == items:
+                    break
+        return True
+    return False
+
+
+def test_a_loop_does_not_conflict_with_a_node_that_it_never_reached(larch, db, other):
+    assert take_from_growing_queue(larch, db, other, items=1)
+
+
+@known_issue("a loop that goes on after such a read conflicts with the whole of its page")
+def test_nor_does_a_loop_that_goes_on_and_stops_short_of_it(larch, db, other):
+    promised(take_from_growing_queue(larch, db, other, items=2))
+
+
+def test_a_loop_sees_no_rest_of_a_page_that_is_older_than_its_last_read(larch, db, other):
+    db["BEDS"], seen = {"east": 5, "west": 5}, []
+    with pytest.raises(larch.Conflict), db.atomic():
+        for ward in db["BEDS"]:
+            seen.append(ward.subscript)
+            other.kill(("BEDS", "west"))
+            other.set(("CLOSED",), "west")
+            db.get(("CLOSED",))
+    assert seen == ["east"]
+
+
+@pytest.mark.parametrize("refs", [[("BEDS", n) for n in range(24)], [(f"WARD{n}",) for n in range(24)]],
+                         ids=["one global", "many globals"])
+def test_the_fourth_try_succeeds_though_the_others_were_cut_short_at_a_read(larch, shared, db, refs):
+    starts, stop = [], threading.Event()
+
+    def keep_busy(ref):
+        with larch.connect(shared.agents[0].socket) as own:
+            while not stop.wait(.01):
+                own.increment(ref)
+
+    def count(block):
+        starts.append(time.monotonic())
+        for ref in refs:
+            db.get(ref)
+            time.sleep(.01)
+
+    with ThreadPoolExecutor(len(refs)) as pool:
+        pool.map(keep_busy, refs)
+        try:
+            wait_for(lambda: all(map(db.get, refs)))
+            db.transact(count)
+        finally:
+            stop.set()
+    # The promise is of tries that fit in their claims.
+    assert all(end - start > 1.4 for start, end in itertools.pairwise(starts[3:]))
+
+
+def held_writes(port):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            f"http://127.0.0.1:{port}/metrics") as page:
+        return int(re.search(rb"(?m)^larch_\w*writes_behind_claims_total\S* (\d+)", page.read())[1])
+
+
+def test_a_retry_claims_no_other_node_of_its_global(larch, make_cluster):
+    port = free_ports(4)
+    cluster = make_cluster(agents=1, options=["--metrics", port])
+    with larch.connect(cluster.agents[0].socket) as db, larch.connect(cluster.agents[0].socket) as other:
+        tries, held = itertools.count(1), []
+
+        def report(block):
+            this = next(tries)
+            for n in range(6):
+                if n == this <= 3:  # This waits out the claim.
+                    with other.atomic():
+                        other.set(("PAT", 0, 0), this)
+                        other.set(("PAT", 0, n), this)
+                db.get(("PAT", 0, n))
+            before = sum(held_writes(port + server) for server in range(3))
+            other.set(("PAT", 7), "saved")
+            held.append(sum(held_writes(port + server) for server in range(3)) - before)
+
+        db.transact(report)
+    assert held == [0]
 
 
 def test_a_merge_copies_what_the_block_has_written(db, other):

@@ -351,7 +351,7 @@ def test_a_transaction_that_reads_a_socket_gives_its_unlocked_name_back(gtm):
 def test_a_program_that_locks_in_the_same_order_waits_for_the_commit(cluster, either, start):
     m, other = either.mumps(), either.mumps()
     other.run("lock +^BUSY")
-    assert m.run(f"{start} lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^NEXT write ! read go "
+    assert m.run(f"{start} lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1,+^NEXT write ! read go "
                  "write $trestart tcommit  lock") == ""
     other.start("lock +^L,+^NEXT write ^A")
     await_waiter(cluster, "^L")

@@ -149,7 +149,12 @@ bool Transactions::commit(uintptr_t depth) {
   has_reached_commit_ = true;
   leave_turn_if_outgrown();
   // A holder of a name that was given back may have read what this would replace.
-  if (has_updates() && !unseen_locks_.take_back()) {
+  if (has_updates() && !unseen_locks_.take_back(locks_.holds.all().size())) {
+    // In a large file, somebody may always hold a name below those.
+    if (unseen_locks_.needs_ancestors() && lost_.is_last_try()) {
+      throw Error(Status::limit,
+                  "this transaction has unlocked too many names to take back, and their parents are busy");
+    }
     on_conflict({});
     return false;
   }
@@ -473,7 +478,7 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!is_open()) return runs_.lock_waits().wait(names, wait).value_or(Result{Status::lock_timeout});
   const Instant asked = BootClock::now();
   if (is_timed && lost_.has_waited_for(names)) end_timeout();
-  Result result = unseen_locks_.lock(names, wait, [this] {
+  Result result = unseen_locks_.lock(names, wait, /*may_lose=*/!log_ && !lost_.are_any(), [this] {
     if (runs_.owes_output()) runs_.end_guard();
   });
   shared_.reads().forget_brought();  // Those answers may be from the middle of the last holder's work.
