@@ -127,11 +127,16 @@ TEST_F(Chains, ATurnThatEndsUntrueDoomsOnlyThoseBehindIt) {
   EXPECT_EQ(begin_turns(), Values{"8"});
 }
 
-TEST_F(Chains, AreNarrowedForAsLongAsNoTurnGetsThrough) {
+TEST_F(Chains, AreNarrowedToTheTurnsThatCameTrue) {
   for (uint64_t session = 1; session <= 100; ++session) ask_as_run({session});
-  for (const size_t width : {32, 16, 8, 4, 2, 2}) {
-    EXPECT_EQ(begin_turns().size(), width);
+  ASSERT_EQ(begin_turns().size(), 32);
+  for (uint64_t session = 1; session <= 5; ++session) {
+    overlaps.on_logged({session}, commit_of(std::to_string(7 + session)));
+    claims.end({session});
+  }
+  for (const size_t width : {5, 2}) {
     claims.on_failed({header});
+    EXPECT_EQ(begin_turns().size(), width);
   }
 }
 
