@@ -10,4 +10,4 @@
 fence, so none that it forgot can finish. After a longer cut nothing shows that it wasn't promoted and then put back, so that
 still needs the tiebreaker or the last resort.
 
-**Test.** `Serving.AStandbyThatRebootsQuicklyNeedsNoTiebreaker`.
+**Test.** `Serving.AStandbyThatRebootsQuicklyNeedsNoTiebreaker`. `KnownIssueSoDoesOneThatWasOffForLong` is an expected failure.

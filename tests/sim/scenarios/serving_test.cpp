@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/promotion_story.h"
+#include "support/known_issue.h"
 
 // Sound servers serve, and no order that is accepted ends that.
 namespace larch::sim {
@@ -57,6 +58,16 @@ TEST_P(Serving, AStandbyThatRebootsQuicklyNeedsNoTiebreaker) {
   revive("standby");
   run(8s);
   EXPECT_TRUE(writes(0));
+}
+
+TEST_P(Serving, KnownIssueSoDoesOneThatWasOffForLong) {
+  begin(laid_out("vvv|rr|t"));
+  lose("third");
+  run(7s);
+  lose("standby");
+  run(20s);
+  revive("standby");
+  expect_broken(writes(0, 20s));
 }
 
 TEST_P(Serving, TheLeadSoonGoesToAVoterThatIsHeardAfterALongCut) {
