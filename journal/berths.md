@@ -39,6 +39,8 @@ These were weighed by reading, and only the chosen one was built.
 - Until the upgrade is confirmed, or behind an old agent, a new process takes the lock itself, as in the second row above.
 - If each of 200 users first locks the next record, and then the held header, they drain in 0.54 s. Their numbers are stale by then, so their turns can't overlap.
 
+`Crowds.KeepTheirRunsBesideUsersThatAwaitTheirCalls` failed after this change, though no berth occurs in it. Its rate is about 5,700 or about 1,000, as the users who await their calls fall behind or get ahead. Four of 16 seeds failed before, and three after. To hold their locks back behind the chain would starve them, so it stands as it was.
+
 ## Mistakes
 
 A `LOCK` that was taken for a repeat, and was none, began its run between two attempts, with its timeout already running. The simulator's new check of timeouts found that in 3 of 300 seeds.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "wire/session_messages.h"
+#include "wire/message.h"
 
 namespace larch::agent {
 

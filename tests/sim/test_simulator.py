@@ -113,7 +113,7 @@ STORIES = {
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),
-    "lengthen_silent_lease": ("ADeadOrFrozenHoldersLockEndsAfterTenSecondsOfThem", "a silent holder kept its lock"),
+    "lengthen_silent_lease": ("ADeadOrFrozenHoldersLockEndsAfterTenSeconds", "a silent holder kept its lock"),
     "keep_short_leases": ("ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader", "ms after its term began"),
     "news_across_rebuild": ("AServerThatIsRebuiltEndsItsSubscriptions", "wrong news"),
     "resume_other_history": ("RangesOfAnotherHistoryAreNotResumed", "wrong news"),

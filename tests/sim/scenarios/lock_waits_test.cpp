@@ -1,5 +1,5 @@
 #include <csignal>
-#include <ranges>
+#include <span>
 
 #include "sim/scenarios/run_story.h"
 
@@ -84,7 +84,7 @@ class LockWaits : public RunStory {
   static constexpr size_t kAgents = 4;
   const Key header = Key::of("FILE", 0);
   Caller* holder = nullptr;
-  std::deque<Clerk> clerks;
+  std::vector<Clerk> clerks;  // All are hired before any plays.
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LockWaits, some_seeds());
 
@@ -130,7 +130,7 @@ TEST_P(LockWaits, OneThatKeepsTheLockAfterAllLosesNobodyTheirPlace) {
     m.set(header, fmt::format("{};", m.job()));
     m.unlock({header});
   });
-  for (Clerk& clerk : clerks | std::views::drop(1)) {
+  for (Clerk& clerk : std::span(clerks).subspan(1)) {
     run(50ms);
     sign(clerk);
   }
@@ -241,7 +241,7 @@ TEST_P(LockWaits, NorWhileItsOwnEarlierWritesWait) {
 TEST_P(LockWaits, ADeadlockInACrowdIsFoundAtOnce) {
   hire(12);
   hold();
-  for (Clerk& clerk : clerks | std::views::drop(1)) sign(clerk);
+  for (Clerk& clerk : std::span(clerks).subspan(1)) sign(clerk);
   run(2s);
   play(clerks[0], [this](Mumps& m) {
     m.lock({a});
