@@ -228,7 +228,8 @@ TEST_P(LockWaits, NorWhileItsOwnEarlierWritesWait) {
   hire(1);
   hold();
   run(400ms);
-  play(clerks[0], [this](Mumps& m) { m.lock({header}, 0s); });
+  // So its next run ends at that LOCK.
+  play(clerks[0], [this](Mumps& m) { m.lock({header}, 100ms); });
   ASSERT_TRUE(all_end_within(1s));
   take_slow_turn_at(a);
   play(clerks[0], [this](Mumps& m) {
