@@ -10,6 +10,6 @@
 
 **Tests.** `test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded`, and `Jobs.OnlyRootAndItsOwnUserMaySignalOne`.
 
-**Cost.** A manager who is not root can no longer stop other users' jobs, as on a file. Users are compared by name, since numbers differ between machines. So in a container whose user has another name outside, only `kill` on the job's own machine works.
+**Cost.** A manager who is not root can no longer stop other users' jobs, as on a file. Users match by name, since numbers differ between machines, or [by number](containers-user-cannot-stop-own-job.md).
 
 **Left.** An agent of 0.10.0 names no user, and its signals pass as before. Beyond 16 a minute for a certificate, the history only counts them.

@@ -6,6 +6,8 @@
 
 **Cause.** The sender's name is the agent's, from the host. The job's is its own, from the container.
 
-**Open.** The agent should name a session's user too, in a new field. Until then, give that user the same name on the host, or signal as root. The fix stays, since before it any user could stop root's jobs.
+**Fix.** The agent also puts its client's user id into each session and each signal, and those may match in place of the names.
 
-**Tests.** None yet.
+**Left.** Two people who have one id on different machines can signal each other's jobs. A job that began before the upgrade was confirmed has only its name.
+
+**Tests.** The case `container` of `test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded`.

@@ -474,6 +474,8 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     on_reads(now, client, message);
   } else if (auto* open = std::get_if<wire::Open>(&message)) {
     open->route = client.route;
+    const wire::Peer* peer = transport_.peer(connection_of(client.route));
+    open->owner.account.value = peer != nullptr ? peer->user.value_or(0) : 0;
     if (admits(client)) {
       client.waits_since = std::min(client.waits_since, now);
       forward(client, message);
@@ -516,6 +518,7 @@ void Core::let_in(Instant now, Door::Call&& call) {
 void Core::name_sender(const Client& client, SignalJob& order) const {
   const wire::Peer* peer = transport_.peer(connection_of(client.route));
   order.sender.value = peer != nullptr && peer->user ? name_of_user_(*peer->user) : "an unknown user";
+  order.account.value = peer != nullptr ? peer->user.value_or(0) : 0;
   log::info("{} asks to {}", peer != nullptr ? peer->address : "a client", describe_signal(order));
 }
 

@@ -10,6 +10,13 @@ namespace {
 // Those who only ask whether a job lives share its lock.
 const Stake* hold_of_job(LockNode& node) { return node.first_live(exclusive_here); }
 
+// An agent of 0.10.0 names no sender.
+bool may_signal(const SignalJob& order, const wire::Owner& job) {
+  const std::string& sender = order.sender.value;
+  return sender.empty() || sender == "root" || sender == job.user ||
+         (order.account.value != 0 && order.account.value == job.account.value);
+}
+
 // The old formats' lock table can't be searched.
 Result too_early() { return Result::failure(Status::invalid, "confirm the cluster's upgrade first"); }
 
@@ -23,8 +30,7 @@ Result signal_job(Tables& tables, const SignalJob& order, std::vector<Outgoing>&
   if (hold == nullptr) return {};
   Session& session = *tables.sessions.find(hold->holder->key.session);
   LARCH_CHECK(!session.ended());
-  if (const std::string& sender = order.sender.value;
-      !sender.empty() && sender != "root" && sender != session.identity.owner.user)
+  if (!may_signal(order, session.identity.owner))
     return Result::failure(Status::denied, "only root and the job's own user may signal it");
   const std::optional<Caller> listener = session.progress.listener.value;
   if (!listener) return Result::failure(Status::invalid, "that job or its agent is too old to take signals");

@@ -19,7 +19,8 @@ struct SignalJob {
   JobSignal signal = JobSignal::interrupt;
   // The agent fills in its client's user. As between processes, that must be root or the job's own.
   Since<9, std::string> sender;
-  LARCH_OPEN_FIELDS(job, signal, sender)
+  Since<9, uint32_t> account;  // As in an Owner, since a container has names of its own.
+  LARCH_OPEN_FIELDS(job, signal, sender, account)
 };
 
 // Such as "stop job 12345678 for ann".

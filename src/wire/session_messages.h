@@ -56,8 +56,9 @@ struct Owner {
   std::string release;                    // Of the library, which fills it in.
   Since<8, std::string> label;            // Whom it works for now, in its program's words. Any bytes.
   Since<9, CertificateHash> certificate;  // Of the agent that opened it. The leader fills it in.
+  Since<9, uint32_t> account;             // Its user's id, by the kernel's word to the agent. Root's is none.
   LARCH_FIELDS(machine, process, user, program)
-  LARCH_ADDED_FIELDS(release, label, certificate)
+  LARCH_ADDED_FIELDS(release, label, certificate, account)
 };
 
 struct JobInfo {

@@ -275,7 +275,8 @@ def test_a_killed_job_of_reopen_is_soon_known_to_be_dead(cluster, make_directory
 
 
 @needs_root
-def test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded(cluster, gtm, folder):
+@pytest.mark.parametrize("place", ["host", "container"])
+def test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded(cluster, gtm, folder, place):
     agent = cluster.agents[0].socket
     for path in folder, cluster.folder, gtm.folder:
         path.chmod(0o755)
@@ -283,8 +284,10 @@ def test_only_root_and_its_own_user_stop_a_job_and_each_attempt_is_recorded(clus
     program = shutil.copy(LARCH, folder)
     preload = shutil.copy(gtm.environment["LD_PRELOAD"], folder)
     library = shutil.copy(gtm.environment["larch_gtm_library"], folder)
-    m = gtm.mumps(["setpriv", f"--reuid={ANN}", f"--regid={GROUP}", "--clear-groups",
-                   "env", f"LD_PRELOAD={preload}", f"larch_gtm_library={library}"])
+    (folder / "passwd").write_text(f"vista:x:{ANN}:{GROUP}::/:/bin/sh\n")
+    inside = ["unshare", "-m", "sh", "-c", 'mount --bind "$0" /etc/passwd && exec "$@"', folder / "passwd"]
+    m = gtm.mumps([*inside * (place == "container"), "setpriv", f"--reuid={ANN}", f"--regid={GROUP}",
+                   "--clear-groups", "env", f"LD_PRELOAD={preload}", f"larch_gtm_library={library}"])
     job = m.run("write $job")
 
     def stop_as(user):
