@@ -114,6 +114,7 @@ Instant HeldOutput::due() const {
 }
 
 void HeldOutput::flush() {
+  if (bytes_.size() <= PIPE_BUF && !pieces_.empty()) pieces_ = {0};
   if (!deliver() && !planted(Bug::forget_lost_output)) has_unheard_loss_ = true;
   discard();
 }
