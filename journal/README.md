@@ -62,6 +62,8 @@ These twenty decisions shape the rest.
 - [Promoting a standby](promotion.md)
 - [A site serves only while two of three places agree](tiebreaker.md)
 - [A day of log, outside Raft](kept-log.md)
+- [What a takeover may pass over, and what it may keep](takeovers.md)
+- [A server may send only what its role needs](roles-of-peers.md)
 
 ## Transactions and deferred writes
 
@@ -75,6 +77,7 @@ These twenty decisions shape the rest.
 - [Deferred writes](deferred-writes.md)
 - [Bounding stored replies by bytes](large-replies.md)
 - [Counting the round trips that are left in a save](trips-in-a-save.md)
+- [A block's tries see one instant](blocks-see-one-instant.md)
 
 ## Locks
 
@@ -84,6 +87,8 @@ These twenty decisions shape the rest.
 - [Handing over a hot lock](hot-lock.md)
 - [A grant brings what its holders read](what-a-grant-brings.md)
 - [A new leader gives every lease 5 s](leases-at-a-new-leader.md)
+- [One queue for a lock](berths.md)
+- [A shared table has a reserve beyond its limit](shares-of-tables.md)
 
 ## Merges and walks
 
@@ -174,6 +179,7 @@ These twenty decisions shape the rest.
 - [Programs time their own waits, and labels ride on requests](waits-and-labels.md)
 - [Who read this chart: notes ride on pings](record-of-access.md)
 - [Rights](rights.md)
+- [A note is in a file before the program has the answer](wills.md)
 
 ## Clients
 
@@ -183,6 +189,8 @@ These twenty decisions shape the rest.
 - [What a session's queue knows of its program](queue-without-threads.md)
 - [Python's `lock` raises at its timeout](lock-timeouts-raise.md)
 - [Threads and tasks that share a session exclude each other](shared-sessions.md)
+- [Every lock call, count and unlock carries its holder](holders.md)
+- [An OMI update has a deadline](omi-deadlines.md)
 
 ## M
 
@@ -203,6 +211,8 @@ These twenty decisions shape the rest.
 - [An M commit takes no lock](commits-take-no-lock.md)
 - [Real FileMan](fileman.md)
 - [Jobs across machines](jobs-across-machines.md)
+- [An M commit takes its names back](commits-take-names-back.md)
+- [One M command is one call](one-command-one-call.md)
 
 ## Runs
 
@@ -223,6 +233,8 @@ These twenty decisions shape the rest.
 - [Files and routines that a run reads](inputs-of-runs.md)
 - [What an M process computes](m-computing.md)
 - [Checking runs](checking-runs.md)
+- [One exit for a try that only reads](one-exit-for-reads.md)
+- [A write applies only after the output before it](writes-follow-output.md)
 
 ## Tests
 
