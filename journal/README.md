@@ -262,6 +262,7 @@ These twenty decisions shape the rest.
 - [0.10.0 beside ZooKeeper and PostgreSQL](peers-0.10.0.md)
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
 - [What 0.10.0 costs](cost-of-0.10.0.md)
+- [What 0.11.0 costs](cost-of-0.11.0.md)
 - [What fewer waits gain and cost](fewer-waits-timed.md)
 - [What following the log and skipped turns gain and cost](following-timed.md)
 - [0.10.0 as released, beside its last landing](the-release-timed.md)
