@@ -63,6 +63,8 @@ class Runs final : rewind::Owner, Speculation {
   // Each is false or none unless a run has taken the call. Then none is open. `retry`: at the next attempt.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
   bool unlock(const std::vector<Key>& names);
+  // Whether this is the LOCK that waited for the run's berth.
+  bool is_berths_own_lock() const { return !waits_.berth().empty() && is_first_call(); }
   LockWaits& lock_waits() { return waits_; }      // For a lock call that no run has taken.
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 

@@ -459,8 +459,8 @@ void Transactions::update_all(std::vector<Update> updates) {
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
   const bool is_timed = timeout > 0s && timeout != Duration::max();
-  // With a berth, its timeout is running already.
-  const bool was_in_run = runs_.is_open() && runs_.lock_waits().berth().empty();
+  // If it has waited for a berth, its timeout is running already.
+  const bool was_in_run = runs_.is_open() && !runs_.is_berths_own_lock();
   const auto end_timeout = [this] {
     process_.cancel_lock_timer();
     process_.interpreter().out_of_time() = 1;
