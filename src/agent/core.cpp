@@ -166,7 +166,7 @@ Instant Core::poll(Instant now) {
 // What has lain in a socket for a lease may be a dead process's, whose session lives on a reprieve. With a
 // new attachment, only those that live send their calls again.
 void Core::note_any_stall(Instant now) {
-  if (now - kSessionLease > std::exchange(poll_due_, kNever) && uplink_.attached()) uplink_.leave(now);
+  if (now - kSessionLease > std::exchange(poll_due_, now) && uplink_.attached()) uplink_.leave(now);
 }
 
 // A Pong is as late as the log is. A client that moved for that would send all its calls again, and so make

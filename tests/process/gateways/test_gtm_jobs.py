@@ -6,8 +6,8 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 import sys
+import time
 
 import pytest
 

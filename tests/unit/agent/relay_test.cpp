@@ -29,6 +29,14 @@ TEST_F(Relay, DropsWhatAClientSentBeforeItSawTheResend) {
   EXPECT_THAT(sent<wire::Request>(uplink_), SizeIs(1));
 }
 
+TEST_F(Relay, DropsWhatLayInASocketWhileItStalledInMidTurn) {
+  core_->on_message(now_, client_, wire::Ping{.tag = {1}});
+  now_ += 30s;
+  core_->on_message(now_, uplink_, wire::HeartbeatReply{});
+  request(client_, Set{key_, ""});
+  EXPECT_THAT(sent<wire::Request>(uplink_), IsEmpty());
+}
+
 TEST_F(Relay, SendsOnlyARecentPingBehindAnAttach) {
   const wire::ConnectionId hung = add_client();
   for (const uint64_t id : {2, 3, 1}) tell(id, 2, 0);
