@@ -96,6 +96,7 @@ class Trial:
         try:
             await db.lock((*self.root, number))
         finally:
+            await db.unlock((*self.root, number - 1))  # Another task took it, so unlock_all would leave it.
             await db.unlock_all()
 
     async def _settle(self):

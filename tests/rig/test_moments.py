@@ -133,13 +133,12 @@ def test_a_moment_among_writes_recovered_from_escrow_has_only_the_earlier_ones(s
         then.admin("verify")
 
 
-def test_a_keeper_that_disagrees_with_its_leader_leaves_only_the_failover_in_doubt(scene):
+def test_a_keeper_that_disagrees_with_its_leader_is_believed_if_the_log_bears_it_out(scene):
     scene.elect_one_with_a_wrong_clock(HOUR)
     history = write_into_escrow_and_lose_the_leader(scene)
-    scene.check_refused(0, "clocks differed by 3")
-    assert history[0]["time"] < history[0]["latest"]
+    assert history[0]["time"] == history[0]["latest"]
     assert scene.writes_at("--at-entry", history[0]["entry"] - 1) == []
-    scene.check(4)
+    scene.check_all()
 
 
 def test_a_keeper_that_has_given_up_on_its_leader_dates_nothing_by_its_own_wrong_clock(scene):

@@ -128,6 +128,15 @@ LEFT_TO_THE_SIMULATOR += ["bring_what_is_written", "pursue_past_rights", "forete
 # Each needs servers to be lost, and to return, in one exact order.
 LEFT_TO_THE_SIMULATOR += ["list_deposits_from_behind", "keep_overtaken_list", "restart_without_standby",
                           "elect_while_votes_change", "elect_beside_an_empty_disk"]
+# These need a site to be cut off, and to return, at one exact moment.
+LEFT_TO_THE_SIMULATOR += ["pass_later_history", "go_on_alone_untold", "commit_alone_unheard",
+                          "keep_log_without_proof", "count_emptied_heirs", "list_replayed_calls"]
+# This needs a process with a reprieve to die while a call of its own is in escrow.
+LEFT_TO_THE_SIMULATOR += ["keep_deposits_of_reprieved"]
+# The rig's tasks share no session.
+LEFT_TO_THE_SIMULATOR += ["stray_unlock"]
+# The rig's M programs print nothing that it checks.
+LEFT_TO_THE_SIMULATOR += ["transaction_passes_output", "any_global_is_scratch", "forget_lost_output"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],

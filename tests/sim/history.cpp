@@ -169,6 +169,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   }
   for (const auto& [session, number] : outcome.queued) {
     const Diary& diary = *by_id_.at(session);
+    waiting_[session] = number;
     if (grants_.is_next(diary, number) && diary.expired == Time::max())
       queues_.on_queued(diary, std::get<Lock>(diary.logged.at(number)));
   }
@@ -303,7 +304,10 @@ void History::note_inputs(const state::Entry& entry) {
       const auto* commit = std::get_if<Commit>(&request->command);
       const bool is_in_conflict =
           commit != nullptr && commit->refusal && commit->refusal->cause != Refusal::Cause::too_slow;
-      if (!is_in_conflict || !diary->logged.contains(request->number))
+      // That of a waiting call changes nothing, and a leader that fits it to an old format drops its berth.
+      const auto wait = waiting_.find(request->session.id);
+      const bool is_waiting = wait != waiting_.end() && wait->second == request->number;
+      if ((!is_in_conflict && !is_waiting) || !diary->logged.contains(request->number))
         diary->logged[request->number] = request->command;
       asked_now_.push_back(diary);
     }
@@ -387,6 +391,8 @@ std::vector<SessionId> History::note_expiries(const state::Outcome& outcome) {
 void History::on_reply(const wire::Reply& reply) {
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
+  if (const auto wait = waiting_.find(reply.session); wait != waiting_.end() && wait->second == reply.number)
+    waiting_.erase(wait);
   if (diary == nullptr || !state::uses_number(reply)) return;
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(diary->logged.at(reply.number)));

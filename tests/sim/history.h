@@ -178,6 +178,7 @@ class History {
   std::map<SessionId, Diary*> by_id_;
   std::map<ViewId, Version> views_;
   std::vector<const Diary*> asked_now_;
+  std::map<SessionId, RequestNumber> waiting_;  // The lock calls that are in a queue.
 };
 
 }  // namespace larch::sim
