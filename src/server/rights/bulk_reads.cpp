@@ -55,8 +55,12 @@ void BulkReads::on_read(const ReadJob& job) {
     const Result& result = job.answers.results[i];
     if (!result.ok()) continue;
     if (const auto* page = std::get_if<Page>(&reads.reads[i])) {
+      // All of a global is an extract however small it is. SQL's lookups name a view too.
+      const bool is_whole =
+          page->view && page->after.empty() && (page->root.empty() || page->root.depth() == 0);
       if (page->view || result.flag || !page->after.empty())
-        count({path, reads.session.id, words_for(page->root)}, result.nodes.packed.size());
+        count({path, reads.session.id, words_for(page->root)},
+              is_whole ? kOverAPage : result.nodes.packed.size());
     } else if (const auto* get = std::get_if<Get>(&reads.reads[i])) {
       if (result.value) count_plain(get->key, result.value->size());
     } else if (!result.key.empty()) {  // A step in order. The cache answers the next ones from its fill.

@@ -100,8 +100,10 @@ def test_the_histogram_of_commits_counts_an_outage_before_the_session_opened(clu
 
 @known_issue("an early read stands only if a copy answered it")
 def test_a_large_value_is_read_once_after_an_input(make_directory, folder):
-    m = make_directory(LARCH_RUN_LOG=str(folder / "runs")).mumps()
-    assert m.run('for n=1:1:8 set ^IMG(n)=$justify(n,1E6)') == ""
+    loader = make_directory().mumps()
+    assert loader.run('for n=1:1:8 set ^IMG(n)=$justify(n,1E6)') == ""
+    loader.halt()
+    m = make_directory(LARCH_RUN_LOG=str(folder / "runs")).mumps()  # The loader reads nothing early.
     for number in range(1, 9):
         assert m.run(f"write $length(^IMG({number}))") == "1000000"
     m.halt()
