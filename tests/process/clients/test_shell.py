@@ -2,6 +2,7 @@ import os
 import re
 import select
 import signal
+import socket
 import subprocess
 import termios
 import time
@@ -100,9 +101,11 @@ def test_a_script_stops_at_a_bad_line_and_runs_none_of_it(run):
 
 
 def test_a_script_that_cannot_be_read_on_fails_and_runs_no_half_line(shared, run):
-    reading, writing = os.pipe2(os.O_NONBLOCK)
-    with open(reading) as script, open(writing, "wb", buffering=0) as sender:
-        sender.write(b"set ^A(8)=1\nkill ^A")  # The rest, "(7)", is late.
+    script, sender = socket.socketpair()
+    with script, sender:
+        sender.sendall(b"set ^A(8)=1\nkill ^A")  # The rest, "(7)", never comes.
+        script.sendall(b"unread")  # So the close resets the connection.
+        sender.close()
         done = subprocess.run([LARCH, "shell"], stdin=script, env=shared.environment(), capture_output=True)
     assert done.returncode == 1 and b"can't read" in done.stderr
     assert run("get", "^A(8)").stdout == b"1\n"
