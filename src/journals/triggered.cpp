@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <span>
 
@@ -58,7 +57,8 @@ bool TriggerOrder::may_come_late(const Part& part) const {
   const auto known = triggers_.find(key.name());
   if (known == triggers_.end()) return true;
   const bool is_kill = std::holds_alternative<Kill>(part.update);
-  return std::ranges::any_of(std::views::values(known->second), [&](const Trigger& trigger) {
+  return std::ranges::any_of(known->second, [&](const auto& named) {
+    const Trigger& trigger = named.second;
     return std::cmp_equal(trigger.subscripts + 1, std::ranges::count(key.bytes, '\0')) &&
            trigger.commands.find(is_kill ? ",K," : ",ZK,") != std::string::npos;
   });
@@ -69,7 +69,8 @@ void TriggerOrder::check_order_is_known(std::span<const Part> effects, Time time
   std::set<std::string_view> killed;
   std::set<std::string_view> zkilled;
   std::set<std::string_view> lasting_sets;  // Later ones, which nothing is sure to remove.
-  for (const Part& part : std::views::reverse(effects)) {
+  for (auto each = effects.rbegin(); each != effects.rend(); ++each) {
+    const Part& part = *each;
     if (part.only_fires) continue;
     const Key& key = key_of(part.update);
     const bool is_kill = std::holds_alternative<Kill>(part.update);
