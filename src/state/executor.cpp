@@ -185,7 +185,7 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping, WallTime 
     if (session == nullptr || session->ended()) {
       pong.ended.push_back(credentials.id);
     } else {
-      tables_.sessions.shorten_lease(*session);
+      tables_.sessions.shorten_lease(*session, tables_.now);
       tables_.locks->table()->touch(session->id);
     }
   }

@@ -198,10 +198,12 @@ void SessionTable::begin_term(ClusterTime now) {
   LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
 }
 
-void SessionTable::shorten_lease(Session& session) {
+void SessionTable::shorten_lease(Session& session, ClusterTime now) {
   if (session.progress.lengthened.value == ClusterTime{} || planted(Bug::lengthen_silent_lease)) return;
   Session::Progress& progress = change(session);
-  progress.deadline -= std::exchange(progress.lengthened.value, {});
+  // Sessions expire only as an entry begins, so no deadline may be moved into the past.
+  const ClusterTime soonest = std::min(progress.deadline, now + ClusterTime{1});
+  progress.deadline = std::max(progress.deadline - std::exchange(progress.lengthened.value, {}), soonest);
   const auto is_no_earlier = [&](const Session* other) { return !by_deadline(other, &session); };
   leases_.splice(std::ranges::find_if(leases_, is_no_earlier), leases_, session.lease);
 }

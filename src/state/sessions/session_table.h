@@ -110,7 +110,7 @@ class SessionTable {
   bool reprieve(Session& session, bool has_locks, ClusterTime now);
   // Lengthens the short leases that can still be renewed. Their agents may not have reached the last leader.
   void begin_term(ClusterTime now);
-  void shorten_lease(Session& session);  // To what its last renewal gave it.
+  void shorten_lease(Session& session, ClusterTime now);  // To what its last renewal gave it.
   void refuse_renewals(Session& session);
   void cut_lease(Session& session, ClusterTime now);  // It lapses with the next entry.
   void doom(Session& session) { change(session).phase = Phase::doomed; }
