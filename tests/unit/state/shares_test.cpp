@@ -59,7 +59,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(SharedTable, GreedyAgentsLeaveRoomForAModestOne) {
   begin(kFormat9);
-  EXPECT_NEAR(hoard(1), kRoom, kRoom / 2);
+  EXPECT_NEAR(hoard(1), kRoom, kRoom / 2.0);
   EXPECT_LE(hoard(2), 2 * kRoom / 3);
   driver.restart();
   EXPECT_EQ(hoard(1) + hoard(2), 0U);
