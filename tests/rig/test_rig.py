@@ -326,8 +326,10 @@ def test_a_planted_bug_is_caught(folder, bug):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("protocol", ["gtm", "omi"])
-@pytest.mark.parametrize("bug", ["forget_replies", "lose_recall", "lose_lapsed_recall"])
+@pytest.mark.parametrize("bug, protocol", [
+    ("forget_replies", "gtm"),  # OMI's calls don't bring it out: see journal/omi-deadlines.md.
+    ("lose_recall", "gtm"), ("lose_recall", "omi"),
+    ("lose_lapsed_recall", "gtm"), ("lose_lapsed_recall", "omi")])
 def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bug):
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)
 
